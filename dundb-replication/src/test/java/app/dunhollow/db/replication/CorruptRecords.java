@@ -1,6 +1,6 @@
 package app.dunhollow.db.replication;
 
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -10,8 +10,8 @@ import java.util.List;
 public final class CorruptRecords {
   private CorruptRecords() {}
 
-  public static LogItem findLastItem(TestMachine machine) {
-    List<LogItem> items = readItems(machine);
+  public static LogRecord findLastItem(TestMachine machine) {
+    List<LogRecord> items = readItems(machine);
     return items.get(items.size() - 1);
   }
 
@@ -20,7 +20,7 @@ public final class CorruptRecords {
   }
 
   /** Returns the key under which {@code machine} stores {@code item} of any machine's log. */
-  public static ByteString findItemKey(TestMachine machine, LogItem item) {
+  public static ByteString findItemKey(TestMachine machine, LogRecord item) {
     return readItems(machine).stream()
         .filter(candidate -> candidate.getHash().equals(item.getHash()))
         .map(copy -> RecordType.LOG.createKey(copy.getPosition().getPosition()))
@@ -34,8 +34,8 @@ public final class CorruptRecords {
     machine.restartWith(disk);
   }
 
-  private static List<LogItem> readItems(TestMachine machine) {
+  private static List<LogRecord> readItems(TestMachine machine) {
     return new RecordStore(machine.disk)
-        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogItem.parser());
+        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogRecord.parser());
   }
 }

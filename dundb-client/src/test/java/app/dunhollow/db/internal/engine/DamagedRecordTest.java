@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -140,7 +140,7 @@ class DamagedRecordTest extends VirtualGroupFixture {
     writer.execute("key", "UPDATE items SET amount = '2' WHERE id = 'unsent'");
     RecordStore store = new RecordStore(writer.database);
     ByteString key = RecordType.LOG.createKey(new EntryLog(store).getEnd() - 1);
-    LogItem item = store.getMessage(key, LogItem.parser());
+    LogRecord item = store.getMessage(key, LogRecord.parser());
     SignedEntry entry =
         SignedEntry.parseFrom(item.getEntry()).toBuilder()
             .setSignature(writer.identity.signHash(item.getHash()))

@@ -1,12 +1,15 @@
 package app.dunhollow.db.replication.departure;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.maintenance.ForgetAttempt;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.Durability;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,10 +121,10 @@ public final class ForgetCheck {
     if (state.getMachine().listIdentities().stream()
         .anyMatch(key -> membership.couldCommit(key.getId(), false))) {
       Membership replayed = new Membership(membership.getFounding());
-      for (LogItem item : state.getLog().readControlItems()) {
+      for (EntryItem item : state.getLog().readControlItems()) {
         if (state.getMachine().listIdentities().stream()
             .anyMatch(key -> replayed.isWriter(key.getId()))) {
-          position = item.getPosition().getPosition() - 1;
+          position = item.getPosition() - 1;
         }
         ReplicaState.addControlItem(replayed, item);
       }

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.departure;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -13,7 +16,7 @@ import app.dunhollow.db.replication.membership.MissingShares;
 import app.dunhollow.db.replication.membership.wire.ShareId;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.KeyGrantRequest;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.state.EntryValidator;
@@ -132,7 +135,7 @@ public final class KeyCollector {
             .addAllShares(requestedShares)
             .addAllTips(EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, true))));
     Membership replayed = new Membership(state.getMembership().getFounding());
-    for (LogItem item : state.getLog().readControlItems()) {
+    for (EntryItem item : state.getLog().readControlItems()) {
       ReplicaState.addControlItem(replayed, item);
       request.addEntries(item.getEntry());
       if (new MissingShares(replayed, peer).canGrantAny(requestedShares)) {

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.departure;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.log.ChainId;
@@ -11,7 +14,7 @@ import app.dunhollow.db.replication.membership.wire.ShareId;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.KeyGrantRequest;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -105,8 +108,8 @@ public final class KeyHandover {
   /** Equal requests of several peers get the same entry. */
   private Entry findOrAppendGrant(ByteString record, List<EntryId> parents) {
     Set<ShareId> shares = MissingShares.parseGrant(record);
-    for (LogItem item : state.getLog().readControlItems()) {
-      Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+    for (EntryItem item : state.getLog().readControlItems()) {
+      Entry entry = item.parseEntry(state.getGroupId());
       if (entry.getAuthor().equals(state.getSelf())
           && entry.getParents().equals(parents)
           && MissingShares.parseGrant(entry.getPayload()).equals(shares)) {

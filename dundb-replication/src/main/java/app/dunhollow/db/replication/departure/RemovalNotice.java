@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.departure;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
@@ -7,7 +10,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.Durability;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ProofRequest;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.StagedControls;
@@ -38,7 +41,7 @@ public final class RemovalNotice {
         entry -> replayed.addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload()));
     List<ByteString> entries = new ArrayList<>();
     int removalIndex = 0;
-    for (LogItem item : state.getLog().readControlItems()) {
+    for (EntryItem item : state.getLog().readControlItems()) {
       ReplicaState.addControlItem(replayed, item);
       entries.add(item.getEntry());
       if (!replayed.isRemoved(peer)) {
@@ -98,8 +101,8 @@ public final class RemovalNotice {
             .max()
             .orElse(0);
     List<Entry> entries = new ArrayList<>();
-    for (LogItem item : state.getLog().readControlItems()) {
-      entries.add(Entry.parse(state.getGroupId(), item.getEntry()));
+    for (EntryItem item : state.getLog().readControlItems()) {
+      entries.add(item.parseEntry(state.getGroupId()));
     }
     entries.addAll(evidence.getEntries());
 

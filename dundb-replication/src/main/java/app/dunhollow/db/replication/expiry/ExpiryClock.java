@@ -5,7 +5,7 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.progress.Durability;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -138,7 +138,7 @@ public final class ExpiryClock {
     ByteString key = RecordType.CONTROL.createKey(position);
     ByteString hash =
         store.isReadable(key)
-            ? store.getMessageOrEmpty(key, LogItem.parser()).getHash()
+            ? store.getMessageOrEmpty(key, LogRecord.parser()).getHash()
             : ByteString.EMPTY;
     return hash.isEmpty() ? null : hash;
   }

@@ -6,7 +6,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.IndexRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -261,8 +261,8 @@ public final class Ancestry {
           position >= record.getFirstPosition();
           position--) {
         ByteString itemKey = RecordType.LOG.createKey(position);
-        LogItem item =
-            store.isReadable(itemKey) ? store.getMessage(itemKey, LogItem.parser()) : null;
+        LogRecord item =
+            store.isReadable(itemKey) ? store.getMessage(itemKey, LogRecord.parser()) : null;
         if (item != null && item.getBranch() == branch && item.getSequence() == sequence) {
           IndexRecord index =
               IndexRecord.newBuilder().setHash(item.getHash()).setPosition(position).build();
@@ -357,7 +357,7 @@ public final class Ancestry {
     }
   }
 
-  void saveBranches(LogItem logHead) {
+  void saveBranches(LogRecord logHead) {
     changedBranches.forEach(
         branch ->
             store.putMessage(

@@ -2,7 +2,7 @@ package app.dunhollow.db.replication.log;
 
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -69,11 +69,12 @@ public final class Coverage {
 
   /** Returns whether {@code item} adds nothing to this coverage and the items before it. */
   public boolean containsItem(LogItem item) {
-    if (item.getSnapshotBranchCount() == 0) {
-      return getSequence(item.getBranch()) >= item.getSequence();
+    LogRecord record = item.record;
+if (record.getSnapshotBranchCount() == 0) {
+      return getSequence(record.getBranch()) >= record.getSequence();
     }
-    for (int offset = 0; offset < item.getSnapshotBranchCount(); offset++) {
-      if (getSequence(item.getBranch() + offset) == 0) {
+    for (int offset = 0; offset < record.getSnapshotBranchCount(); offset++) {
+      if (getSequence(record.getBranch() + offset) == 0) {
         return false;
       }
     }

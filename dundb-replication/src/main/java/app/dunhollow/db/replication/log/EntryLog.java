@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Scheduler;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -31,18 +31,18 @@ public final class EntryLog {
 
   private final RecordStore store;
   private final Ancestry ancestry;
-  private final NavigableMap<Long, LogItem> recentItems = new TreeMap<>();
+  private final NavigableMap<Long, LogRecord> recentRecords = new TreeMap<>();
   private long cachedBytes;
-  private LogItem lastItem = LogItem.getDefaultInstance();
+  private LogRecord lastRecord = LogRecord.getDefaultInstance();
   private long durableEnd;
 
   public EntryLog(RecordStore store) {
     this.store = store;
     ancestry = new Ancestry(store);
     for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
-      LogItem head = ancestry.getBranch(branch).getLogHead();
+      LogRecord head = ancestry.getBranch(branch).getLogHead();
       if (head.getPosition().getPosition() > getEnd()) {
-        lastItem = head;
+        lastRecord = head;
       }
     }
     durableEnd = getEnd();
@@ -54,12 +54,7 @@ public final class EntryLog {
 
   /** Returns the position of the last item, or 0. */
   public long getEnd() {
-    return lastItem.getPosition().getPosition();
-  }
-
-  /** Returns the last item without its entry. */
-  public LogItem getLastItem() {
-    return lastItem;
+    return lastRecord.getPosition().getPosition();
   }
 
   /** Returns whether every item is on disk. Nothing about the log is sent until then. */
@@ -67,41 +62,50 @@ public final class EntryLog {
     return durableEnd == getEnd();
   }
 
-  /** Returns the item at {@code position}; position 0 has an empty item. */
+  /** Returns the item at {@code position}, which is at least 1. */
   public LogItem getItem(long position) {
-    if (position == 0) {
-      return LogItem.getDefaultInstance();
-    }
-    LogItem item = recentItems.get(position);
-    return item != null
-        ? item
-        : store.getMessage(RecordType.LOG.createKey(position), LogItem.parser());
+    return LogItem.fromRecord(getRecord(position));
   }
 
-  /** Returns the position and the sums of the item at {@code position}; its entry may be absent. */
-  public LogItem getSummary(long position) {
-    return position == getEnd() ? lastItem : getItem(position);
-  }
-
-  /** Returns the item at {@code position}, or null if it is corrupt. */
+  /** Returns the item at {@code position}, or null if it is corrupt or {@code position} is 0. */
   public @Nullable LogItem findIntactItem(long position) {
-    try {
-      return getItem(position);
-    } catch (CorruptRecordException e) {
-      return null;
-    }
+    LogRecord record = position == 0 ? null : findIntactRecord(position);
+    return record == null ? null : LogItem.fromRecord(record);
   }
 
-  /**
-   * Returns the sums at {@code position}, or at the last intact item before it. A corrupt item must
-   * not stop a session, which can repair it.
-   */
-  public LogItem estimateSummary(long position) {
-    LogItem item = position == getEnd() ? lastItem : null;
-    for (long candidate = Math.min(position, getEnd()); item == null; candidate--) {
-      item = findIntactItem(candidate);
-    }
-    return item;
+  /** Returns the entry at {@code position}, or null if it is corrupt or another kind of item. */
+  public @Nullable EntryItem findIntactEntry(long position) {
+    return findIntactItem(position) instanceof EntryItem entry ? entry : null;
+  }
+
+  /** Returns whether the item at {@code position} is intact, or {@code position} is 0. */
+  public boolean isIntact(long position) {
+    return findIntactRecord(position) != null;
+  }
+
+  /** Returns the end of the log with its running hash. */
+  public LogPosition getPrefix() {
+    return lastRecord.getPosition();
+  }
+
+  /** Returns {@code position} with the running hash of the items up to it. */
+  public LogPosition getPrefix(long position) {
+    return position == getEnd() ? getPrefix() : getRecord(position).getPosition();
+  }
+
+  /** Returns the size of the commits that the log stores, with their parts. */
+  public long getCommitBytes() {
+    return lastRecord.getTotalCommitBytes();
+  }
+
+  /** Returns the size of the control records that the log stores. */
+  public long getControlBytes() {
+    return lastRecord.getTotalControlBytes();
+  }
+
+  /** Returns the size of all commits that were appended up to {@code position}. */
+  public long countAppendedCommitBytes(long position) {
+    return estimateSums(position).getTotalCommitBytes();
   }
 
   /** Returns the id of the entry at {@code position}, or the tips that a snapshot there added. */
@@ -116,8 +120,8 @@ public final class EntryLog {
 
   /** Returns the bytes of the entries after {@code startPosition}, up to {@code endPosition}. */
   public long countBytes(long startPosition, long endPosition) {
-    LogItem start = estimateSummary(startPosition);
-    LogItem end = estimateSummary(endPosition);
+    LogRecord start = estimateSums(startPosition);
+    LogRecord end = estimateSums(endPosition);
     return end.getTotalCommitBytes()
         - start.getTotalCommitBytes()
         + end.getTotalControlBytes()
@@ -136,7 +140,7 @@ public final class EntryLog {
     try {
       return position >= 0
           && position <= getEnd()
-          && getSummary(position).getPosition().getRunningHash() == prefix.getRunningHash();
+          && getPrefix(position).getRunningHash() == prefix.getRunningHash();
     } catch (CorruptRecordException e) {
       // The session falls back to frontiers, and can then repair the item.
       return false;
@@ -145,19 +149,27 @@ public final class EntryLog {
 
   /** Returns consecutive durable items from {@code start} on: one, and about {@code maxBytes}. */
   public List<LogItem> readItems(long start, int maxBytes) {
-    if (recentItems.containsKey(start)) {
-      return new ArrayList<>(recentItems.tailMap(start).values());
+    List<LogItem> items = new ArrayList<>();
+    for (LogRecord record : readRecords(start, maxBytes)) {
+      items.add(LogItem.fromRecord(record));
     }
-    List<LogItem> items;
+    return items;
+  }
+
+  private List<LogRecord> readRecords(long start, int maxBytes) {
+    if (recentRecords.containsKey(start)) {
+      return new ArrayList<>(recentRecords.tailMap(start).values());
+    }
+    List<LogRecord> items;
     try {
-      items = store.readMessages(RecordType.LOG, start, maxBytes, LogItem.parser());
+      items = store.readMessages(RecordType.LOG, start, maxBytes, LogRecord.parser());
     } catch (CorruptRecordException e) {
       // The items before the corrupt one need not wait for its repair.
-      return List.of(getItem(start));
+      return List.of(getRecord(start));
     }
     if (items.isEmpty()) {
       // A scan omits the items of commitWhileAppending until the next commit.
-      return List.of(getItem(start));
+      return List.of(getRecord(start));
     }
     for (int index = 0; index < items.size(); index++) {
       if (items.get(index).getPosition().getPosition() != start + index) {
@@ -171,11 +183,15 @@ public final class EntryLog {
   }
 
   /** Returns the durable control records, in log order. */
-  public List<LogItem> readControlItems() {
-    return store.readAllMessages(
+  public List<EntryItem> readControlItems() {
+    List<EntryItem> items = new ArrayList<>();
+    for (LogRecord record : store.readAllMessages(
         RecordType.CONTROL,
-        LogItem.parser(),
-        corruptKey -> getItem(RecordType.readNumber(corruptKey)));
+        LogRecord.parser(),
+        corruptKey -> getRecord(RecordType.readNumber(corruptKey)))) {
+      items.add(new EntryItem(record));
+    }
+    return items;
   }
 
   /** Appends an {@code entry} that the log does not contain. */
@@ -190,7 +206,7 @@ public final class EntryLog {
     int firstBranch = ancestry.getBranchCount();
     unknownTips.forEach(tip -> ancestry.addSnapshotTip(tip, getEnd() + 1));
     appendItem(
-        LogItem.newBuilder()
+        LogRecord.newBuilder()
             .setHash(snapshotId)
             .setSnapshotSlot(slot)
             .setBranch(firstBranch)
@@ -201,12 +217,12 @@ public final class EntryLog {
   /** See {@link Ancestry#linkHiddenAncestor}. */
   public void linkHiddenAncestor(EntryId tip, EntryId descendant) {
     ancestry.linkHiddenAncestor(tip, descendant);
-    ancestry.saveBranches(lastItem);
+    ancestry.saveBranches(lastRecord);
   }
 
   /** Returns the serialized entry {@code id}, or null if it is unknown or inside a snapshot. */
   public @Nullable ByteString findEntryBytes(EntryId id) {
-    ByteString bytes = getItem(ancestry.findPosition(id)).getEntry();
+    ByteString bytes = getRecord(ancestry.findPosition(id)).getEntry();
     return bytes.isEmpty() ? null : bytes;
   }
 
@@ -218,7 +234,7 @@ public final class EntryLog {
           store.getBytes(RecordType.CONTROL.createKey(position)));
     } else {
       storeItem(
-          getItem(position - 1),
+          getRecord(position - 1),
           describeEntry(entry, requireNonNull(ancestry.findEntry(entry.getId())).getBranch()),
           false);
     }
@@ -228,8 +244,8 @@ public final class EntryLog {
   public void replaceBySnapshot(long position, long slot) {
     EntryId id = listIdsAt(position).get(0);
     storeItem(
-        getItem(position - 1),
-        LogItem.newBuilder()
+        getRecord(position - 1),
+        LogRecord.newBuilder()
             .setHash(id.hash())
             .setBranch(requireNonNull(ancestry.findEntry(id)).getBranch())
             .setSequence(id.sequence())
@@ -259,8 +275,8 @@ public final class EntryLog {
 
   /** Removes the commits and snapshots from {@code position} on. The log must be durable. */
   public void truncateCommits(long position, GroupId groupId) {
-    List<LogItem> controls = readControlItems();
-    controls.removeIf(item -> item.getPosition().getPosition() < position);
+    List<EntryItem> controls = readControlItems();
+    controls.removeIf(item -> item.getPosition() < position);
     for (long removed = position; removed <= getEnd(); removed++) {
       for (RecordType type : List.of(RecordType.LOG, RecordType.CONTROL, RecordType.UNAPPLIED)) {
         store.deleteRecord(type.createKey(removed));
@@ -268,14 +284,14 @@ public final class EntryLog {
     }
     store.deleteRecords(RecordType.UNSIGNED);
     ancestry.truncate(position);
-    lastItem = getItem(position - 1).toBuilder().clearEntry().clearHash().build();
+    lastRecord = getRecord(position - 1).toBuilder().clearEntry().clearHash().build();
     clearCache();
-    controls.forEach(item -> appendEntry(Entry.parse(groupId, item.getEntry()), false));
+    controls.forEach(item -> appendEntry(item.parseEntry(groupId), false));
   }
 
   /** Commits the store, and with it every appended item. */
   public void commit() {
-    ancestry.saveBranches(lastItem);
+    ancestry.saveBranches(lastRecord);
     store.commit();
     durableEnd = getEnd();
   }
@@ -285,12 +301,12 @@ public final class EntryLog {
    * determine; see {@link RecordStore#commitWhileDeriving}.
    */
   public void commitWhileAppending(Scheduler scheduler, Runnable appendEntries) {
-    ancestry.saveBranches(lastItem);
+    ancestry.saveBranches(lastRecord);
     store.commitWhileDeriving(
         scheduler,
         () -> {
           appendEntries.run();
-          ancestry.saveBranches(lastItem);
+          ancestry.saveBranches(lastRecord);
         });
     durableEnd = getEnd();
   }
@@ -301,13 +317,44 @@ public final class EntryLog {
    */
   public void recoverEntries(Runnable appendEntries) {
     appendEntries.run();
-    ancestry.saveBranches(lastItem);
+    ancestry.saveBranches(lastRecord);
     store.markChangesDerived();
     durableEnd = getEnd();
   }
 
-  private static LogItem.Builder describeEntry(Entry entry, int branch) {
-    return LogItem.newBuilder()
+  /** Position 0 has an empty record. */
+  private LogRecord getRecord(long position) {
+    if (position == 0) {
+      return LogRecord.getDefaultInstance();
+    }
+    LogRecord record = recentRecords.get(position);
+    return record != null
+        ? record
+        : store.getMessage(RecordType.LOG.createKey(position), LogRecord.parser());
+  }
+
+  private @Nullable LogRecord findIntactRecord(long position) {
+    try {
+      return getRecord(position);
+    } catch (CorruptRecordException e) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns the sums at {@code position}, or at the last intact item before it. A corrupt item must
+   * not stop a session, which can repair it.
+   */
+  private LogRecord estimateSums(long position) {
+    LogRecord record = position == getEnd() ? lastRecord : null;
+    for (long candidate = Math.min(position, getEnd()); record == null; candidate--) {
+      record = findIntactRecord(candidate);
+    }
+    return record;
+  }
+
+  private static LogRecord.Builder describeEntry(Entry entry, int branch) {
+    return LogRecord.newBuilder()
         .setEntry(entry.toByteString())
         .setPartBytes(entry.getPartBytes())
         .setHash(entry.getId().hash())
@@ -325,26 +372,26 @@ public final class EntryLog {
   }
 
   private void clearCache() {
-    recentItems.clear();
+    recentRecords.clear();
     cachedBytes = 0;
   }
 
-  private void appendItem(LogItem.Builder builder, boolean control) {
-    LogItem item = storeItem(lastItem, builder, control);
-    lastItem = item.toBuilder().clearEntry().clearHash().build();
-    recentItems.put(getEnd(), item);
+  private void appendItem(LogRecord.Builder builder, boolean control) {
+    LogRecord item = storeItem(lastRecord, builder, control);
+    lastRecord = item.toBuilder().clearEntry().clearHash().build();
+    recentRecords.put(getEnd(), item);
     cachedBytes += item.getSerializedSize();
     while (cachedBytes > MAX_CACHED_BYTES) {
-      cachedBytes -= recentItems.pollFirstEntry().getValue().getSerializedSize();
+      cachedBytes -= recentRecords.pollFirstEntry().getValue().getSerializedSize();
     }
   }
 
-  private LogItem storeItem(LogItem previous, LogItem.Builder builder, boolean control) {
+  private LogRecord storeItem(LogRecord previous, LogRecord.Builder builder, boolean control) {
     long position = previous.getPosition().getPosition() + 1;
     ByteString runningHash =
         Hashes.computeHash("dundb/log/1", previous.getPosition().toByteString(), builder.getHash());
     int entryBytes = builder.getEntry().size() + builder.getPartBytes();
-    LogItem item =
+    LogRecord item =
         builder
             .setPosition(
                 LogPosition.newBuilder()

@@ -166,7 +166,7 @@ public final class DigestComparison {
   }
 
   private void announceIfDue() {
-    long commitBytes = state.getLog().getLastItem().getTotalCommitBytes();
+    long commitBytes = state.getLog().getCommitBytes();
     if (commitBytes != observedCommitBytes) {
       observedCommitBytes = commitBytes;
       nextAnnouncementMillis = Math.max(nextAnnouncementMillis, loop.getNowMillis() + QUIET_MILLIS);

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.maintenance;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.replication.fetch.FetchScheduler;
@@ -12,7 +15,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.HistoryReply;
 import app.dunhollow.db.replication.proto.HistoryRequest;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.SyncSession;
@@ -188,14 +191,8 @@ public final class HistoryTransfer {
       if (partBytes > REPLY_PART_BYTES) {
         break;
       }
-      partBytes += item.getPartBytes();
       position++;
-      if (coverage.containsItem(item)) {
-        if (item.getSnapshotSlot() != 0) {
-          return HistoryReply.getDefaultInstance();
-        }
-        reply.addEntries(item.getEntry());
-      }
+ if (item instanceof EntryItem entry) { partBytes += entry.getPartBytes(); if (coverage.containsItem(item)) { reply.addEntries(entry.getEntry()); } } else if (coverage.containsItem(item)) { return HistoryReply.getDefaultInstance(); }
     }
     return reply.setPosition(position < endPosition ? position : 0).build();
   }

@@ -87,7 +87,7 @@ public final class IndirectConfirmations {
             .setRequiredCount(tips.size())
             .setRequester(state.getSelf().bytes())
             .build();
-    pendingRequests.add(new PendingRequest(request, state.getLog().getLastItem().getPosition()));
+    pendingRequests.add(new PendingRequest(request, state.getLog().getPrefix()));
     nextRequestMillis = loop.getNowMillis() + REQUEST_INTERVAL_MILLIS;
   }
 

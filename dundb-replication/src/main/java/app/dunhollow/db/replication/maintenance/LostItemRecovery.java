@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.maintenance;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.DetachedItems;
@@ -79,7 +82,7 @@ public final class LostItemRecovery {
         "A snapshot replaces a corrupt log item: groupId={}, position={}",
         state.getGroupId(),
         position);
-    state.getParts().deleteParts(log.findIntactItem(position));
+    state.getParts().deleteParts(log.findIntactEntry(position));
     log.replaceBySnapshot(position, substitute.markInLog());
     return true;
   }
@@ -134,8 +137,8 @@ public final class LostItemRecovery {
 
   /** Returns whether a control record follows the item at {@code position}, or is staged for it. */
   private boolean blocksControlRecord(long position) {
-    LogItem previous = log.findIntactItem(position - 1);
-    return (previous != null && previous.getStaged())
+    EntryItem previous = log.findIntactEntry(position - 1);
+    return (previous != null && previous.isStaged())
         || log.getAncestry().getTipsAfter(position).stream().anyMatch(tip -> tip.chain().control());
   }
 
@@ -143,8 +146,7 @@ public final class LostItemRecovery {
   private List<Long> listPositions(StoredSnapshot snapshot) {
     List<Long> positions = new ArrayList<>();
     for (long position = 1; position <= log.getEnd(); position++) {
-      LogItem item = log.findIntactItem(position);
-      if (item != null && snapshot.listLogItemSlots().contains(item.getSnapshotSlot())) {
+      if (log.findIntactItem(position) instanceof SnapshotItem item && snapshot.listLogItemSlots().contains(item.getSlot())) {
         positions.add(position);
       }
     }

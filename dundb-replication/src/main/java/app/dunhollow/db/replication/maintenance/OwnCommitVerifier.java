@@ -1,9 +1,12 @@
 package app.dunhollow.db.replication.maintenance;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,11 +45,11 @@ public final class OwnCommitVerifier {
   }
 
   private void verifyItem(long position) {
-    LogItem item = state.getLog().findIntactItem(position);
-    if (item == null || item.getEntry().isEmpty()) {
+    EntryItem item = state.getLog().findIntactEntry(position);
+    if (item == null ) {
       return;
     }
-    Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+    Entry entry = item.parseEntry(state.getGroupId());
     if (state.listOwnChains(false).contains(entry.getId().chain())
         && !(entry.getId().hash().equals(item.getHash()) && entry.hasValidSignature())) {
       LOG.warn(

@@ -43,8 +43,8 @@ final class SnapshotBuildTimer {
 
   /** Notes whether the log has new commits. Call it first in each pass. */
   void detectCommits() {
-    if (commitBytes != state.getLog().getLastItem().getTotalCommitBytes()) {
-      commitBytes = state.getLog().getLastItem().getTotalCommitBytes();
+    if (commitBytes != state.getLog().getCommitBytes()) {
+      commitBytes = state.getLog().getCommitBytes();
       lastCommitMillis = loop.getNowMillis();
     }
   }

@@ -138,7 +138,7 @@ public final class SnapshotScheduler {
   /** A build pins the WAL, which therefore holds the whole snapshot before the database does. */
   private boolean hasSpaceForBuild() {
     StoredSnapshot current = state.getSnapshots().getCurrent();
-    long estimatedBytes = state.getLog().getLastItem().getTotalCommitBytes();
+    long estimatedBytes = state.getLog().getCommitBytes();
     if (current != null) {
       estimatedBytes +=
           current.getManifest().getByteCount() - current.getState().getCoveredCommitBytes();

@@ -1,12 +1,15 @@
 package app.dunhollow.db.replication.objects;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.PartList;
 import app.dunhollow.db.replication.proto.SignedEntry;
@@ -123,9 +126,9 @@ public final class CommitParts {
   }
 
   /** Deletes the parts that the log {@code item} names, if any. */
-  public void deleteParts(@Nullable LogItem item) {
+  public void deleteParts(@Nullable EntryItem item) {
     if (item != null && item.getPartBytes() > 0) {
-      deleteParts(Entry.parse(groupId, item.getEntry()));
+      deleteParts(item.parseEntry(groupId));
     }
   }
 
@@ -136,9 +139,9 @@ public final class CommitParts {
   }
 
   /** Returns whether every part that the log {@code item} names is readable. */
-  public boolean areIntact(LogItem item) {
+  public boolean areIntact(EntryItem item) {
     return item.getPartBytes() == 0
-        || getParts(Entry.parse(groupId, item.getEntry())).verifyObjects();
+        || getParts(item.parseEntry(groupId)).verifyObjects();
   }
 
   /**

@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.objects;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
@@ -32,13 +35,13 @@ public record LoggedEntry(GroupId groupId, EntryLog log, EntryId entryId, long p
   @Override
   public BitSet listMissing() {
     BitSet missing = new BitSet();
-    missing.set(0, log.findIntactItem(position) == null);
+    missing.set(0, !log.isIntact(position));
     return missing;
   }
 
   @Override
   public ByteString readObject(int index) {
-    return log.getItem(position).getEntry();
+    return log.getItem(position) instanceof EntryItem item ? item.getEntry() : ByteString.EMPTY;
   }
 
   @Override
@@ -47,7 +50,7 @@ public record LoggedEntry(GroupId groupId, EntryLog log, EntryId entryId, long p
     RefusedInputException.checkInput(
         entry.getId().equals(entryId), "Repaired entry has another id: position=" + position);
     // An item is rebuilt from its predecessor.
-    if (log.findIntactItem(position - 1) != null) {
+    if (log.isIntact(position - 1)) {
       log.replaceEntry(position, entry);
     }
   }
@@ -55,7 +58,6 @@ public record LoggedEntry(GroupId groupId, EntryLog log, EntryId entryId, long p
   /** Returns whether a snapshot stands for the entry. */
   @Override
   public boolean isDeleted() {
-    LogItem item = log.findIntactItem(position);
-    return item != null && item.getEntry().isEmpty();
+    return log.findIntactItem(position) instanceof SnapshotItem;
   }
 }

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.progress;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
@@ -8,7 +11,7 @@ import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ProgressRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
@@ -255,9 +258,9 @@ public final class Durability {
     Map<ByteString, Long> positions = new LinkedHashMap<>();
     long endPosition = state.getLastOwnPosition(false);
     for (long position = 1; position <= endPosition; position++) {
-      LogItem item = state.getLog().findIntactItem(position);
-      if (item != null && !item.getEntry().isEmpty()) {
-        Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+      EntryItem item = state.getLog().findIntactEntry(position);
+      if (item != null ) {
+        Entry entry = item.parseEntry(state.getGroupId());
         if (!entry.isControl() && state.getMachine().hasKey(entry.getAuthor())) {
           positions.putIfAbsent(entry.getKeyId(), position);
         }
@@ -448,8 +451,8 @@ public final class Durability {
       return cursors.hasUndeliveredRemoval();
     }
     return state.getLog().readControlItems().stream()
-        .filter(item -> item.getPosition().getPosition() > record.getStoredPosition())
-        .map(item -> Entry.parse(state.getGroupId(), item.getEntry()))
+        .filter(item -> item.getPosition() > record.getStoredPosition())
+        .map(item -> item.parseEntry(state.getGroupId()))
         .anyMatch(
             entry ->
                 state.getMachine().hasKey(entry.getAuthor())

@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.progress;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
@@ -144,12 +147,12 @@ public final class PeerCursors {
     peers.removeIf(peer -> getCursor(peer).getKnowsRemoval());
 
     Membership replayed = new Membership(state.getMembership().getFounding());
-    for (LogItem item : state.getLog().readControlItems()) {
+    for (EntryItem item : state.getLog().readControlItems()) {
       boolean unsent =
-          item.getPosition().getPosition() > sentPosition
+          item.getPosition() > sentPosition
               && state
                   .getMachine()
-                  .hasKey(Entry.parse(state.getGroupId(), item.getEntry()).getAuthor());
+                  .hasKey(item.parseEntry(state.getGroupId()).getAuthor());
       List<MachineId> members = new ArrayList<>(unsent ? peers : List.of());
       members.removeIf(peer -> replayed.getRole(peer) == null);
       ReplicaState.addControlItem(replayed, item);

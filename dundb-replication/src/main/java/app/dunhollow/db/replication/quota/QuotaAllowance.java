@@ -1,8 +1,11 @@
 package app.dunhollow.db.replication.quota;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 
 /** Keeps one session from sending commits that its peer, a host, would refuse for the quota. */
 public final class QuotaAllowance {
@@ -24,13 +27,13 @@ public final class QuotaAllowance {
   }
 
   /** Returns whether to send the entry of {@code item}. A control record is always sent. */
-  public boolean tryConsume(LogItem item) {
+  public boolean tryConsume(EntryItem item) {
     int byteCount = item.getEntry().size() + item.getPartBytes();
     if (withheldBytes == 0 && byteCount <= remainingBytes) {
       remainingBytes -= byteCount;
       return true;
     }
-    boolean control = Entry.parse(groupId, item.getEntry()).isControl();
+    boolean control = item.parseEntry(groupId).isControl();
     if (!control && withheldBytes == 0) {
       withheldBytes = byteCount;
     }

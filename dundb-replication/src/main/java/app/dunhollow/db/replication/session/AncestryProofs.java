@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -8,7 +11,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryHeader;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.AncestryProof;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -118,11 +121,11 @@ public final class AncestryProofs {
   }
 
   private @Nullable Entry findCommit(long position) {
-    LogItem item = state.getLog().findIntactItem(position);
+    EntryItem item = state.getLog().findIntactEntry(position);
     Entry entry =
-        item == null || item.getEntry().isEmpty()
+        item == null 
             ? null
-            : Entry.parse(state.getGroupId(), item.getEntry());
+            : item.parseEntry(state.getGroupId());
     return entry == null || entry.isControl() ? null : entry;
   }
 

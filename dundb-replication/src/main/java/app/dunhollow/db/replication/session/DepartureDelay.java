@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.channel.ExchangeTracker;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.Durability;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -55,11 +58,11 @@ final class DepartureDelay {
   }
 
   /** A proof of membership with the departure would end the session before it delivers commits. */
-  List<LogItem> listControlItemsBeforeDeparture() {
+  List<EntryItem> listControlItemsBeforeDeparture() {
     findDeparture();
-    List<LogItem> items = new ArrayList<>(state.getLog().readControlItems());
+    List<EntryItem> items = new ArrayList<>(state.getLog().readControlItems());
     items.removeIf(
-        item -> departurePosition != 0 && item.getPosition().getPosition() >= departurePosition);
+        item -> departurePosition != 0 && item.getPosition() >= departurePosition);
     return items;
   }
 
@@ -76,20 +79,20 @@ final class DepartureDelay {
     }
 
     long lastKeyPosition = 0;
-    for (LogItem item : state.getLog().readControlItems()) {
-      Entry entry = Entry.parse(state.getGroupId(), item.getEntry());
+    for (EntryItem item : state.getLog().readControlItems()) {
+      Entry entry = item.parseEntry(state.getGroupId());
       if (!entry.getAuthor().equals(state.getSelf())) {
         continue;
       }
       if (membership.endsAccess(entry.getPayload())) {
-        departurePosition = item.getPosition().getPosition();
+        departurePosition = item.getPosition();
         keyPosition = lastKeyPosition;
         laterRecords.clear();
       } else {
         laterRecords.add(item.getEntry());
       }
       if (KeyAccess.isKeyRecord(entry.getPayload())) {
-        lastKeyPosition = item.getPosition().getPosition();
+        lastKeyPosition = item.getPosition();
       }
     }
   }

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -11,7 +14,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.AncestorQuery;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -85,18 +88,16 @@ public final class HiddenAncestors {
    * Returns whether {@code item} is a commit that a peer would refuse from this device, and that an
    * earlier snapshot of this log contains. The log must be durable.
    */
-  boolean isRedundantAndUndeliverable(LogItem item) {
+  boolean isRedundantAndUndeliverable(EntryItem item) {
     Ancestry ancestry = state.getAncestry();
-    if (item.getSnapshotSlot() != 0) {
-      return false;
-    }
+    
     ChainId chain = ancestry.getLastId(item.getBranch()).chain();
     if (canDeliver(chain)) {
       return false;
     }
     EntryId id = new EntryId(chain, item.getSequence(), item.getHash());
     List<EntryId> tips = ancestry.listPossibleDescendants(id);
-    tips.removeIf(tip -> ancestry.findPosition(tip) > item.getPosition().getPosition());
+    tips.removeIf(tip -> ancestry.findPosition(tip) > item.getPosition());
     if (tips.isEmpty()) {
       return false;
     }
@@ -206,8 +207,8 @@ public final class HiddenAncestors {
               visitor ->
                   LongStream.rangeClosed(coverage.extendPrefix(0, log.getEnd()) + 1, log.getEnd())
                       .mapToObj(log::getItem)
-                      .filter(item -> item.getSnapshotSlot() == 0 && !coverage.containsItem(item))
-                      .map(item -> Entry.parse(state.getGroupId(), item.getEntry()))
+                      .filter(item -> item instanceof EntryItem && !coverage.containsItem(item))
+                      .map(item -> ((EntryItem) item).parseEntry(state.getGroupId()))
                       .filter(entry -> !entry.isControl())
                       .forEach(
                           entry ->

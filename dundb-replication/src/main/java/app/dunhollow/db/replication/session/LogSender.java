@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -11,7 +14,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.proto.Batch;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -162,7 +165,7 @@ public final class LogSender {
   /** Sends the control records of a {@code snapshot} that is sent instead of what it covers. */
   private void stageControls(StoredSnapshot snapshot) {
     snapshot.getManifest().getFrontier().forEach(peerCoverage::addEntry);
-    List<LogItem> controls = log.readControlItems();
+    List<EntryItem> controls = log.readControlItems();
     controls.removeIf(item -> !peerCoverage.containsItem(item));
     for (List<ByteString> entries : splitEntries(controls)) {
       channel.sendMessage(
@@ -176,10 +179,10 @@ public final class LogSender {
   }
 
   /** Splits the entries of {@code items} into lists that each fit one message. */
-  static List<List<ByteString>> splitEntries(List<LogItem> items) {
+  static List<List<ByteString>> splitEntries(List<EntryItem> items) {
     List<List<ByteString>> parts = new ArrayList<>();
     int byteCount = BATCH_BYTES;
-    for (LogItem item : items) {
+    for (EntryItem item : items) {
       if (byteCount >= BATCH_BYTES) {
         parts.add(new ArrayList<>());
         byteCount = 0;
@@ -246,7 +249,7 @@ public final class LogSender {
   /** Returns whether the peer has named, sent or confirmed {@code item}. */
   boolean isHeldByPeer(LogItem item) {
     return peerCoverage.containsItem(item)
-        || confirmations.getPeerStoredPosition() >= item.getPosition().getPosition();
+        || confirmations.getPeerStoredPosition() >= item.getPosition();
   }
 
   QuotaAllowance getAllowance() {
@@ -428,7 +431,7 @@ public final class LogSender {
         break;
       }
       boolean heldByPeer =
-          peerCoverage.containsItem(item) || hiddenAncestors.isRedundantAndUndeliverable(item);
+          peerCoverage.containsItem(item) || (item instanceof EntryItem entry && hiddenAncestors.isRedundantAndUndeliverable(entry));
       if (!heldByPeer && !offers.tryReserve(item)) {
         sendUnlessEmpty(batch, awaitedPosition);
         return false;
@@ -441,10 +444,10 @@ public final class LogSender {
           return sendSubstitute(substitute);
         }
       }
-      if (item.getSnapshotSlot() != 0 && (staging || !heldByPeer)) {
+      if (item instanceof SnapshotItem snapshotItem && (staging || !heldByPeer)) {
         sendBatch(batch, awaitedPosition);
-        StoredSnapshot snapshot = state.getSnapshots().getBySlot(item.getSnapshotSlot());
-        if (item.getSubstituted() || snapshot.getSlot() != item.getSnapshotSlot()) {
+        StoredSnapshot snapshot = state.getSnapshots().getBySlot(snapshotItem.getSlot());
+        if (snapshotItem.isSubstituted() || snapshot.getSlot() != snapshotItem.getSlot()) {
           stageControls(snapshot);
         }
         offers.offerLogSnapshot(snapshot);
@@ -452,18 +455,15 @@ public final class LogSender {
         position++;
         return true;
       }
-      if (!heldByPeer && item.getStaged()) {
-        staging = true;
-        batch.addStagedEntries(item.getEntry());
-      } else if (!heldByPeer && allowance.tryConsume(item)) {
-        if (item.getPartBytes() > 0) {
+      if (heldByPeer || !(item instanceof EntryItem entry)) { position++; continue; }
+ if (entry.isStaged()) { staging = true; batch.addStagedEntries(entry.getEntry()); } else if (allowance.tryConsume(entry)) { if (entry.getPartBytes() > 0) {
           sendBatch(batch, awaitedPosition);
-          Entry commit = Entry.parse(state.getGroupId(), item.getEntry());
+          Entry commit = entry.parseEntry(state.getGroupId());
           offers.offerCommit(commit, state.getParts().getParts(commit));
           position++;
           return true;
         }
-        batch.addEntries(item.getEntry());
+        batch.addEntries(entry.getEntry());
         if (position + 1 == attachmentPosition) {
           batch.addAllEntries(attachedEntries);
         }
@@ -506,7 +506,7 @@ public final class LogSender {
 
   private void sendBatch(Batch.Builder batch, long awaitedPosition) {
     if (!staging && position != announcedPosition.getPosition()) {
-      announcedPosition = log.getSummary(position).getPosition();
+      announcedPosition = log.getPrefix(position);
     }
     if (confirmationRequestedPosition < awaitedPosition) {
       confirmationRequestedPosition = announcedPosition.getPosition();

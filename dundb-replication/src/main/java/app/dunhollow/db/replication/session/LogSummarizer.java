@@ -163,7 +163,7 @@ public final class LogSummarizer {
         .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
         .setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
         .setFrontierHash(getFrontierHash())
-        .setLogEnd(state.getLog().getLastItem().getPosition());
+        .setLogEnd(state.getLog().getPrefix());
   }
 
   boolean exceedsTipLimit() {
@@ -190,7 +190,7 @@ public final class LogSummarizer {
   }
 
   private LogSummary.Builder describeTips(CursorRecord cursor, boolean complete) {
-    LogPosition logEnd = state.getLog().getLastItem().getPosition();
+    LogPosition logEnd = state.getLog().getPrefix();
     LogSummary.Builder summary =
         LogSummary.newBuilder()
             .setComplete(complete)

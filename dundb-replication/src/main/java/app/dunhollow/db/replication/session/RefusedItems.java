@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.session;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
@@ -12,7 +15,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.CommitsRefused;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -88,7 +91,7 @@ public final class RefusedItems {
             : state.getRewrite().findItems(report.getHashesList());
     receiptRequests.clear();
     unprovedItems = new HashMap<>(refusedItems);
-    unprovedItems.values().removeIf(item -> item.getSnapshotSlot() != 0);
+    unprovedItems.values().removeIf(item -> item instanceof SnapshotItem);
     refusedItems.forEach(this::addReceiptRequest);
     sendProofs();
     if (!state.getMembership().isTrustedForwarder(peer)) {
@@ -108,7 +111,7 @@ public final class RefusedItems {
       firstItems = refusedItems;
       long writerPosition = ForgetCheck.findLastWriterPosition(state);
       hasConfirmedItem =
-          firstItems.values().removeIf(item -> item.getPosition().getPosition() <= writerPosition);
+          firstItems.values().removeIf(item -> item.getPosition() <= writerPosition);
     }
   }
 
@@ -147,7 +150,7 @@ public final class RefusedItems {
               && !state.getMachine().hasKey(author)
               && !receipts.isAttested(item.getHash())
               && !isHeldByAttestingPeer(item, peerInstance)) {
-            firstPositions.put(author, item.getPosition().getPosition());
+            firstPositions.put(author, item.getPosition());
           }
         });
     if (!firstPositions.isEmpty()) {
@@ -186,7 +189,7 @@ public final class RefusedItems {
     AncestryProof proof =
         receipts
             .getProofs()
-            .createProof(author, firstItem.getPosition().getPosition(), tipReceipts);
+            .createProof(author, firstItem.getPosition(), tipReceipts);
     if (proof != null) {
       receipts.getProofs().verifyProof(proof);
       channel.sendMessage(SyncMessage.newBuilder().setAncestryProof(proof));
@@ -196,7 +199,7 @@ public final class RefusedItems {
 
   /** The peer refuses the commits past the request's limit in its next session. */
   private void addReceiptRequest(MachineId author, LogItem firstItem) {
-    if (firstItem.getSnapshotSlot() != 0) {
+    if (firstItem instanceof SnapshotItem) {
       receiptRequests.put(author, createSnapshotRequest(firstItem));
       return;
     }
@@ -207,7 +210,7 @@ public final class RefusedItems {
             .setAcceptsCommitTips(true)
             .setRequester(state.getSelf().bytes());
     long endPosition = state.getAncestry().getLastPosition(chain);
-    for (long position = firstItem.getPosition().getPosition();
+    for (long position = firstItem.getPosition();
         position <= endPosition && request.getEntriesCount() < StorageReceipts.MAX_ENTRY_COUNT;
         position++) {
       EntryId id = state.getAncestry().findEntryAt(position);
@@ -251,7 +254,7 @@ public final class RefusedItems {
 
   /** Such a writer cannot attest the snapshot's rows, but sends its commits after a discard. */
   private boolean hasDeniedSnapshot(MachineId writer, LogItem item) {
-    return item.getSnapshotSlot() != 0
+    return item instanceof SnapshotItem
         && receipts.listReceipts(createSnapshotRequest(item)).stream()
             .anyMatch(
                 receipt ->

@@ -165,7 +165,7 @@ public final class SnapshotReceiver {
 
   private boolean acceptsOptional(Manifest manifest) {
     checkSignature(manifest);
-    long addedBytes = manifest.getByteCount() - state.getLog().getLastItem().getTotalCommitBytes();
+    long addedBytes = manifest.getByteCount() - state.getLog().getCommitBytes();
     return !state.getMembership().isDeleted()
         && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getForwarder())
         && quota.findExcess(channel.getPeer(), addedBytes) == null;

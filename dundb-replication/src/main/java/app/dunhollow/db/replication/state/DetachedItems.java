@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -11,7 +14,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.DetachedItem;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -126,9 +129,7 @@ public final class DetachedItems {
   public void truncateLog() {
     EntryLog log = state.getLog();
     // A log must not end in the staged control records of a detached snapshot.
-    for (LogItem previous = log.findIntactItem(truncationPosition - 1);
-        previous == null || previous.getStaged();
-        previous = log.findIntactItem(truncationPosition - 1)) {
+    while (!log.isIntact(truncationPosition - 1) || (log.findIntactItem(truncationPosition - 1) instanceof EntryItem previous && previous.isStaged())) {
       truncationPosition--;
     }
     long number = state.getGate().getLastDetachedNumber();
@@ -342,16 +343,15 @@ public final class DetachedItems {
         DetachedItem.newBuilder()
             .addAllIds(EntryId.toMessages(ids))
             .setInTables(isInTables(position));
-    LogItem item = state.getLog().findIntactItem(position);
-    if (item != null && item.getSnapshotSlot() != 0) {
-      Manifest manifest = state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest();
+    LogItem found = state.getLog().findIntactItem(position); if (found instanceof SnapshotItem snapshotItem) {
+      Manifest manifest = state.getSnapshots().getBySlot(snapshotItem.getSlot()).getManifest();
       return detached
           .setSnapshotId(manifest.getId())
           .setRefused(isRefused != null && isRefused.test(manifest.getAuthor(), position))
           .build();
     }
-    if (item != null
-        && isRefused != null
+    EntryItem item = (EntryItem) found;
+if (item != null && isRefused != null
         && isRefused.test(ids.get(0).chain().author(), position)) {
       state.getParts().deleteParts(item);
       return null;

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -14,7 +17,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DeletionState;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -219,13 +222,13 @@ public final class LogApplier {
   }
 
   private boolean hasUnknownFormat(LogItem item, KeyRing keyRing) {
-    if (item.getSnapshotSlot() != 0) {
-      StoredSnapshot snapshot = snapshots.getBySlot(item.getSnapshotSlot());
+    if (item instanceof SnapshotItem snapshotItem) {
+      StoredSnapshot snapshot = snapshots.getBySlot(snapshotItem.getSlot());
       snapshot.verifyChunks();
       SymmetricKey key = keyRing.findKey(snapshot.getManifest().getKeyId());
       return key != null && snapshotApplier.hasUnknownFormat(snapshot, key);
     }
-    Entry entry = Entry.parse(groupId, item.getEntry());
+    Entry entry = ((EntryItem) item).parseEntry(groupId);
     SymmetricKey key = keyRing.findKey(entry.getKeyId());
     return key != null
         && !entry.isControl()
@@ -421,14 +424,14 @@ public final class LogApplier {
 
   private void readAndApplyItem(long position, KeyRing keyRing) {
     LogItem item = log.getItem(position);
-    if (item.getSnapshotSlot() != 0) {
-      StoredSnapshot snapshot = snapshots.getBySlot(item.getSnapshotSlot());
+    if (item instanceof SnapshotItem snapshotItem) {
+      StoredSnapshot snapshot = snapshots.getBySlot(snapshotItem.getSlot());
       snapshot.verifyChunks();
       applySnapshot(
           snapshot, position, keyRing.findKey(snapshot.getManifest().getKeyId()), keyRing);
       return;
     }
-    Entry entry = Entry.parse(groupId, item.getEntry());
+    Entry entry = ((EntryItem) item).parseEntry(groupId);
     if (entry.isControl()) {
       // It was deferred while it was corrupt.
       markApplied(position);
@@ -503,11 +506,10 @@ public final class LogApplier {
       if (coverage.containsItem(item)) {
         continue;
       }
-      if (item.getSnapshotSlot() != 0) {
-        installer.addConcurrentCommit(self, ByteString.EMPTY);
+      if (item instanceof SnapshotItem) { installer.addConcurrentCommit(self, ByteString.EMPTY);
         continue;
       }
-      Entry entry = Entry.parse(groupId, item.getEntry());
+      Entry entry = ((EntryItem) item).parseEntry(groupId);
       SymmetricKey key = keyRing.findKey(entry.getKeyId());
       if (key != null && !entry.isControl() && !isWaitingForUpgrade(position)) {
         installer.addConcurrentCommit(entry.getAuthor(), decryptCommit(key, entry));
@@ -528,8 +530,7 @@ public final class LogApplier {
    */
   private Map.Entry<MachineId, ByteString> readOwnCommit(long position, KeyRing keyRing) {
     try {
-      LogItem item = log.getItem(position);
-      Entry entry = item.getSnapshotSlot() == 0 ? Entry.parse(groupId, item.getEntry()) : null;
+      Entry entry = log.getItem(position) instanceof EntryItem item ? item.parseEntry(groupId) : null;
       if (entry != null && !entry.isControl() && isOwnAuthor.test(entry.getAuthor())) {
         SymmetricKey key = keyRing.findKey(entry.getKeyId());
         return Map.entry(

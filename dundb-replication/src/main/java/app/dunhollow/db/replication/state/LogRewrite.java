@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import com.google.protobuf.ByteString;
@@ -46,15 +49,15 @@ public final class LogRewrite {
         position > 0 && !remainingHashes.isEmpty();
         position--) {
       LogItem item = state.getLog().findIntactItem(position);
-      if (item != null && item.getSnapshotSlot() != 0) {
-        Manifest manifest = state.getSnapshots().getBySlot(item.getSnapshotSlot()).getManifest();
+      if (item instanceof SnapshotItem snapshotItem) {
+        Manifest manifest = state.getSnapshots().getBySlot(snapshotItem.getSlot()).getManifest();
         if (remainingHashes.remove(manifest.getId())) {
-          items.put(manifest.getAuthor(), item.toBuilder().setHash(manifest.getId()).build());
+          items.put(manifest.getAuthor(), snapshotItem.withSnapshotId(manifest.getId()));
         }
-      } else if (item != null && remainingHashes.remove(item.getHash())) {
+      } else if (item instanceof EntryItem entry && remainingHashes.remove(item.getHash())) {
         items.put(
-            state.getAncestry().getLastId(item.getBranch()).chain().author(),
-            item.toBuilder().clearEntry().build());
+            state.getAncestry().getLastId(entry.getBranch()).chain().author(),
+            entry.withoutContent());
       }
     }
     return items;
@@ -174,9 +177,7 @@ public final class LogRewrite {
 
   private Set<StoredSnapshot> listSnapshotsOfLog() {
     return LongStream.rangeClosed(1, state.getLog().getEnd())
-        .map(position -> state.getLog().getItem(position).getSnapshotSlot())
-        .filter(slot -> slot != 0)
-        .mapToObj(state.getSnapshots()::getBySlot)
+        .mapToObj(state.getLog()::getItem).filter(SnapshotItem.class::isInstance).map(item -> state.getSnapshots().getBySlot(((SnapshotItem) item).getSlot()))
         .collect(Collectors.toSet());
   }
 }

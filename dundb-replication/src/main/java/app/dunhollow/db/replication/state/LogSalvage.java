@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
@@ -10,7 +13,7 @@ import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DetachedItem;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -88,15 +91,13 @@ final class LogSalvage {
       store.deleteRecord(RecordType.LOG.createKey(position));
       store.deleteRecord(RecordType.CONTROL.createKey(position));
       DetachedItem.Builder detached =
-          item.getSnapshotSlot() == 0
-              ? appendEntry(log, item, position <= prefixEnd)
-              : appendSnapshot(log, item, position <= prefixEnd);
+          item instanceof EntryItem entry ? appendEntry(log, entry, position <= prefixEnd) : appendSnapshot(log, (SnapshotItem) item, position <= prefixEnd);
       if (detached != null) {
         store.putMessage(
             RecordType.DETACHED.createKey(detachedNumber--),
             detached.setInTables(true).setSalvaged(true).build());
       }
-      stepBytes += item.getSerializedSize();
+      stepBytes += item.getRecordBytes();
       if (stepBytes > MAX_STEP_BYTES) {
         log.commit();
         stepBytes = 0;
@@ -109,8 +110,7 @@ final class LogSalvage {
   /** A commit that lacks a part is as lost as one without a record. Returns whether it was such. */
   private boolean deleteIncompleteCommit(long position) {
     CommitParts parts = new CommitParts(groupId, store);
-    LogItem item = readItem(position);
-    if (item.getEntry().isEmpty() || parts.areIntact(item)) {
+    if (!(readItem(position) instanceof EntryItem item) || parts.areIntact(item)) {
       return false;
     }
     parts.deleteParts(item);
@@ -121,10 +121,8 @@ final class LogSalvage {
   private boolean hasOwnRemoval(Set<Long> positions) {
     Membership complete = membership.copy();
     for (long position : positions) {
-      LogItem item = readItem(position);
-      Entry entry = item.getEntry().isEmpty() ? null : Entry.parse(groupId, item.getEntry());
-      if (entry != null
-          && entry.isControl()
+      if (!(readItem(position) instanceof EntryItem item)) { continue; }
+Entry entry = item.parseEntry(groupId); if (entry.isControl()
           && complete.acceptsRecord(entry.getAuthor(), entry.getPayload())) {
         ReplicaState.addControlItem(complete, item);
       }
@@ -144,21 +142,21 @@ final class LogSalvage {
     long prefixEnd = 0;
     for (long position = 1; ; position++) {
       LogItem item = readItem(position);
-      if (item.getEntry().isEmpty() && findSnapshot(item) == null) {
+      if (item instanceof SnapshotItem snapshot && findSnapshot(snapshot) == null) {
         return prefixEnd;
       }
-      prefixEnd = item.getStaged() ? prefixEnd : position;
+      prefixEnd = item instanceof EntryItem entry && entry.isStaged() ? prefixEnd : position;
     }
   }
 
   /** Returns the item to detach, or null. */
-  private DetachedItem.@Nullable Builder appendEntry(EntryLog log, LogItem item, boolean inPrefix) {
-    Entry entry = Entry.parse(groupId, item.getEntry());
+  private DetachedItem.@Nullable Builder appendEntry(EntryLog log, EntryItem item, boolean inPrefix) {
+    Entry entry = item.parseEntry(groupId);
     if (!inPrefix && !(log.getAncestry().holdsParents(entry) && staysAfterGap(entry))) {
       return DetachedItem.newBuilder().addIds(entry.getId().toMessage()).setEntry(item.getEntry());
     }
     if (!log.getAncestry().containsEntry(entry.getId())) {
-      log.appendEntry(entry, inPrefix && item.getStaged());
+      log.appendEntry(entry, inPrefix && item.isStaged());
     }
     if (entry.isControl()) {
       ReplicaState.addControlItem(membership, item);
@@ -168,7 +166,7 @@ final class LogSalvage {
 
   /** Returns the item to detach, or null. */
   private DetachedItem.@Nullable Builder appendSnapshot(
-      EntryLog log, LogItem item, boolean inPrefix) {
+      EntryLog log, SnapshotItem item, boolean inPrefix) {
     StoredSnapshot snapshot = findSnapshot(item);
     if (snapshot == null) {
       return null;
@@ -187,16 +185,16 @@ final class LogSalvage {
     return null;
   }
 
-  /** Returns an empty item if {@code position} has no record. */
+  /** Returns a snapshot item with the unused slot 0 if {@code position} has no record. */
   private LogItem readItem(long position) {
     RecordType type =
         store.isReadable(RecordType.LOG.createKey(position)) ? RecordType.LOG : RecordType.CONTROL;
-    return store.getMessageOrEmpty(type.createKey(position), LogItem.parser());
+    return LogItem.fromRecord(store.getMessageOrEmpty(type.createKey(position), LogRecord.parser()));
   }
 
-  private @Nullable StoredSnapshot findSnapshot(LogItem item) {
+  private @Nullable StoredSnapshot findSnapshot(SnapshotItem item) {
     try {
-      return snapshots.getBySlot(item.getSnapshotSlot());
+      return snapshots.getBySlot(item.getSlot());
     } catch (CorruptRecordException e) {
       return null;
     }

@@ -7,7 +7,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.objects.CommitParts;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -53,7 +53,7 @@ final class OwnEntryRecovery {
             Entry entry =
                 Entry.parse(
                     state.getGroupId(),
-                    RefusedInputException.parseInput(LogItem.parser(), value).getEntry());
+                    RefusedInputException.parseInput(LogRecord.parser(), value).getEntry());
             if (state.getMachine().hasKey(entry.getAuthor())) {
               if (!entry.isControl() && entry.getAuthor().equals(state.getSelf())) {
                 ownTips = List.of(entry.getId());

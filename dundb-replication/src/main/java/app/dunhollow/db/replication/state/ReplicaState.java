@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureBatch;
@@ -29,7 +32,7 @@ import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -118,15 +121,15 @@ public final class ReplicaState {
   }
 
   /** Adds a control record from this machine's own log to {@code records}. */
-  public static void addControlItem(Membership records, LogItem item) {
+  public static void addControlItem(Membership records, EntryItem item) {
     SignedEntry entry = RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry());
     records.addRecord(item.getHash(), new MachineId(entry.getAuthor()), entry.getPayload());
   }
 
   /** Returns the size of the entries and snapshots of the log. */
   public long countLogBytes() {
-    return log.getLastItem().getTotalCommitBytes()
-        + log.getLastItem().getTotalControlBytes()
+    return log.getCommitBytes()
+        + log.getControlBytes()
         + snapshots.countLogItemBytes();
   }
 
@@ -400,7 +403,7 @@ public final class ReplicaState {
    * series of removals without a commit in between causes one such rotation.
    */
   public void rotateKeyEarly() {
-    long commitBytes = log.getLastItem().getTotalCommitBytes();
+    long commitBytes = log.getCommitBytes();
     if (commitBytes != commitBytesAtEarlyRotation
         && getMembership().getRole(machine.identity().getId()) == Role.ADMIN
         && getKeyRing().getEncryptionKeyId() == null) {

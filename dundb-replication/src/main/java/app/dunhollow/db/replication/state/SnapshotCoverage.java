@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -69,13 +72,13 @@ final class SnapshotCoverage {
   }
 
   private boolean isOnShorterOwnBranch(LogItem item) {
-    return item.getSnapshotSlot() == 0
+    return item instanceof EntryItem entry
         && ownBranches.values().stream().anyMatch(ancestors -> ancestors.containsItem(item))
         && ownBranches.entrySet().stream()
             .anyMatch(
                 branch ->
-                    branch.getKey().chain().equals(ancestry.getLastId(item.getBranch()).chain())
-                        && branch.getKey().sequence() > item.getSequence()
+                    branch.getKey().chain().equals(ancestry.getLastId(entry.getBranch()).chain())
+                        && branch.getKey().sequence() > entry.getSequence()
                         && !branch.getValue().containsItem(item));
   }
 }

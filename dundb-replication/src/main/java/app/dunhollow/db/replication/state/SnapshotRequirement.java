@@ -1,11 +1,14 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -88,14 +91,14 @@ public final class SnapshotRequirement {
     LogApplier applier = state.getApplier();
     if (!invitation.getRequiresSnapshot()
         || (applier != null
-            && applier.getLaterFormats().isSkipped(item.getPosition().getPosition()))) {
+            && applier.getLaterFormats().isSkipped(item.getPosition()))) {
       return false;
     }
-    if (item.getSnapshotSlot() != 0) {
-      return !isMetBySnapshot(invitation, state.getSnapshots().getBySlot(item.getSnapshotSlot()));
+    if (item instanceof SnapshotItem snapshotItem) {
+      return !isMetBySnapshot(invitation, state.getSnapshots().getBySlot(snapshotItem.getSlot()));
     }
-    return excludesEntry(
-        invitation, state.getAncestry().getLastId(item.getBranch()).chain(), item.getSequence());
+    EntryItem entry = (EntryItem) item;
+return excludesEntry( invitation, state.getAncestry().getLastId(entry.getBranch()).chain(), entry.getSequence());
   }
 
   /** Like {@link #excludesItem}, for the entry of {@code chain} at {@code sequence}. */

@@ -1,5 +1,8 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
@@ -11,7 +14,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -47,7 +50,7 @@ public final class TableReplayer {
     try {
       ReplicaState state = loadState();
       long end = state.getLog().getEnd();
-      return state.getStore().readMessages(RecordType.LOG, end + 1, 1, LogItem.parser()).isEmpty()
+      return state.getStore().readMessages(RecordType.LOG, end + 1, 1, LogRecord.parser()).isEmpty()
           && LongStream.rangeClosed(1, end).allMatch(position -> isItemIntact(state, position));
     } catch (RuntimeException e) {
       rethrowUnlessDamage(e);
@@ -182,13 +185,14 @@ public final class TableReplayer {
 
   private boolean isItemIntact(ReplicaState state, long position) {
     LogItem item = state.getLog().getItem(position);
-    if (item.getSnapshotSlot() != 0) {
-      return state.getSnapshots().getBySlot(item.getSnapshotSlot()).isIntact()
+    if (item instanceof SnapshotItem snapshotItem) {
+      return state.getSnapshots().getBySlot(snapshotItem.getSlot()).isIntact()
           && !state.getLog().listIdsAt(position).isEmpty();
     }
-    Entry entry = Entry.parse(groupId, item.getEntry());
+    EntryItem entryItem = (EntryItem) item;
+Entry entry = entryItem.parseEntry(groupId);
     return state.getAncestry().containsEntry(entry.getId())
-        && state.getParts().areIntact(item)
+        && state.getParts().areIntact(entryItem)
         && (!entry.isControl()
             || state.getStore().isReadable(RecordType.CONTROL.createKey(position)));
   }

@@ -1,10 +1,13 @@
 package app.dunhollow.db.replication.topology;
 
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.progress.PeerCursors;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -47,10 +50,10 @@ final class ClosureConfirmations {
     membershipVersion = state.getMembershipVersion();
     closurePositions.clear();
     if (new InvitationClosures(state.getMembership()).hasSingleKeyHolder()) {
-      for (LogItem item : state.getLog().readControlItems()) {
+      for (EntryItem item : state.getLog().readControlItems()) {
         if (InvitationClosures.isClosure(
-            Entry.parse(state.getGroupId(), item.getEntry()).getPayload())) {
-          closurePositions.add(item.getPosition().getPosition());
+            item.parseEntry(state.getGroupId()).getPayload())) {
+          closurePositions.add(item.getPosition());
         }
       }
     }

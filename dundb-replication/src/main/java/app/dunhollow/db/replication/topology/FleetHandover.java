@@ -1,5 +1,9 @@
 package app.dunhollow.db.replication.topology;
 
+import java.util.Optional;
+import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import static java.util.stream.Collectors.toCollection;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -10,7 +14,7 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.FleetChange;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.PeerCursors;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -84,7 +88,7 @@ final class FleetHandover {
   private List<Candidate> listReplacedHosts(FleetChange change) {
     long position =
         positionsByRecord.computeIfAbsent(
-            change.recordId(), id -> findItem(id).getPosition().getPosition());
+            change.recordId(), id -> findItem(id).map(EntryItem::getPosition).orElse(0L));
     List<Endpoint> hosts = new ArrayList<>(change.replacedHosts());
     boolean anyConfirmed = hosts.removeIf(host -> hasConfirmed(host, position));
     boolean author = state.getMachine().hasKey(change.author());
@@ -103,22 +107,22 @@ final class FleetHandover {
    */
   private long findVoidingPosition(ByteString recordId) {
     Membership prefix = new Membership(state.getMembership().getFounding());
-    ReplicaState.addControlItem(prefix, findItem(recordId));
-    for (LogItem item : state.getLog().readControlItems()) {
+    ReplicaState.addControlItem(prefix, findItem(recordId).orElseThrow(IllegalStateException::new));
+    for (EntryItem item : state.getLog().readControlItems()) {
       ReplicaState.addControlItem(prefix, item);
       if (prefix.listVoidFleetChanges().stream()
           .anyMatch(change -> change.recordId().equals(recordId))) {
-        return item.getPosition().getPosition();
+        return item.getPosition();
       }
     }
     return 0;
   }
 
-  private LogItem findItem(ByteString recordId) {
+  private Optional<EntryItem> findItem(ByteString recordId) {
     return state.getLog().readControlItems().stream()
         .filter(item -> item.getHash().startsWith(recordId))
         .findFirst()
-        .orElse(LogItem.getDefaultInstance());
+        ;
   }
 
   private boolean hasConfirmed(Endpoint host, long position) {

@@ -12,7 +12,7 @@ import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -234,7 +234,7 @@ class LostRecordTest {
     TestDisk backup = author.disk.copy();
     group.founder.powerOff();
     author.writeRow("lost");
-    LogItem lost = findLastItem(author);
+    LogRecord lost = findLastItem(author);
     author.writeRow("dependent");
     group.waitUntilQuiet();
     group.network.isolateMachine(author.transport);
@@ -265,7 +265,7 @@ class LostRecordTest {
     TestDisk backup = author.disk.copy();
     group.founder.powerOff();
     author.writeRow("lost");
-    LogItem lost = findLastItem(author);
+    LogRecord lost = findLastItem(author);
     group.waitUntilQuiet();
     holder.writeRow("dependent");
     group.waitUntilQuiet();
@@ -313,7 +313,7 @@ class LostRecordTest {
     TestMachine member = group.addMember();
     member.writeRow("sent");
     group.waitUntilQuiet();
-    LogItem sent = findLastItem(member);
+    LogRecord sent = findLastItem(member);
     group.founder.powerOff();
     member.writeRows("unsent", 3, 0);
     ByteString key = RecordType.INDEX.createKey(sent.getBranch(), sent.getSequence() + 1);

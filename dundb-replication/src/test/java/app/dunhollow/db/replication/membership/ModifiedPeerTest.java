@@ -18,7 +18,7 @@ import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinRequest;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ManifestBody;
 import app.dunhollow.db.replication.proto.ObjectReply;
 import app.dunhollow.db.replication.proto.ObjectSetId;
@@ -168,7 +168,7 @@ class ModifiedPeerTest {
         new ModifiedPeer(group, member, target, ModifiedPeer.createSessionOpening());
     ByteString control =
         new RecordStore(target.disk)
-            .readMessages(RecordType.CONTROL, 0, 1, LogItem.parser())
+            .readMessages(RecordType.CONTROL, 0, 1, LogRecord.parser())
             .get(0)
             .getEntry();
     earlyPeer.sendMessage(
@@ -412,7 +412,7 @@ class ModifiedPeerTest {
 
   private int countLogItems() {
     return new RecordStore(target.disk)
-        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogItem.parser())
+        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogRecord.parser())
         .size();
   }
 }

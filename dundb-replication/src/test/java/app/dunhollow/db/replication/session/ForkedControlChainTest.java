@@ -8,7 +8,7 @@ import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -48,8 +48,8 @@ class ForkedControlChainTest {
     int invitationCount = receiver.replica.getMembership().getInvitations().size();
     List<ByteString> heldHashes =
         new RecordStore(receiver.disk)
-            .readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream()
-                .map(LogItem::getHash)
+            .readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogRecord.parser()).stream()
+                .map(LogRecord::getHash)
                 .toList();
     List<Batch> batches = new ArrayList<>();
     receiver.onMessage = message -> batches.add(parseBatch(message));

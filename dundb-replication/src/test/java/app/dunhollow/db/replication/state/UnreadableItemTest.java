@@ -11,7 +11,7 @@ import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,7 @@ class UnreadableItemTest {
     departing.applyEdit(MembershipEditor::createLeave);
     group.waitUntilQuiet();
     group.founder.writeRow("under a key that the invitation lacks");
-    LogItem commit = findLastItem(group.founder);
+    LogRecord commit = findLastItem(group.founder);
     group.waitUntilQuiet();
     group.founder.powerOff();
     TestMachine joiner = group.startJoin(invitation);
@@ -96,7 +96,7 @@ class UnreadableItemTest {
   /**
    * Returns a member that has rebuilt its rows after a void deletion, with {@code item} corrupt.
    */
-  private static TestMachine replayLogWithCorruptItem(TestGroup group, LogItem item) {
+  private static TestMachine replayLogWithCorruptItem(TestGroup group, LogRecord item) {
     TestMachine admin = group.addMember(group.founder, Role.ADMIN);
     TestMachine member = group.addMember();
     group.network.isolateMachine(group.founder.transport);

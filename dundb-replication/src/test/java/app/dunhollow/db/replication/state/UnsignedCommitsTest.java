@@ -13,7 +13,7 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -45,7 +45,7 @@ class UnsignedCommitsTest {
     group.network.healAllLinks();
     group.waitUntilQuiet();
 
-    assertThat(new RecordStore(member.disk).getMessage(key, LogItem.parser()).getHash())
+    assertThat(new RecordStore(member.disk).getMessage(key, LogRecord.parser()).getHash())
         .isEqualTo(last.get().hash());
     assertThat(new EntryLog(new RecordStore(member.disk)).getEnd())
         .isEqualTo(last.get().position());
@@ -103,7 +103,7 @@ class UnsignedCommitsTest {
     assertThat(founder.replica.getKeyRing().getEncryptionKeyId()).isNotEqualTo(oldKeyId);
     assertThat(new EntryLog(new RecordStore(founder.disk)).readControlItems())
         .as("the closure and the rotation after the commit")
-        .filteredOn(item -> item.getPosition().getPosition() > commit.get().position())
+        .filteredOn(item -> item.getPosition() > commit.get().position())
         .hasSize(2);
   }
 

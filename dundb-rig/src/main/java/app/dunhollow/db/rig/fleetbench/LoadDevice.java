@@ -13,7 +13,7 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.transport.SocketTransport;
 import app.dunhollow.db.transport.session.SessionNetwork;
@@ -51,8 +51,8 @@ final class LoadDevice {
 
   /** Returns the size of the entries of an offline device. */
   long countLogBytes() {
-    LogItem lastItem = new EntryLog(new RecordStore(store)).getLastItem();
-    return lastItem.getTotalCommitBytes() + lastItem.getTotalControlBytes();
+    EntryLog log = new EntryLog(new RecordStore(store));
+    return log.getCommitBytes() + log.getControlBytes();
   }
 
   private record Waiter(Predicate<ReplicaStatus> condition, CompletableFuture<Void> result) {}

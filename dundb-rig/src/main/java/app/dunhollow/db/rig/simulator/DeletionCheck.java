@@ -3,7 +3,7 @@ package app.dunhollow.db.rig.simulator;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.membership.MembershipEditor;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
@@ -160,8 +160,8 @@ final class DeletionCheck {
 
   private static void checkLogErased(SimulatedReplica replica) {
     int commitCount =
-        replica.readRecords(RecordType.LOG, LogItem.parser()).size()
-            - replica.readRecords(RecordType.CONTROL, LogItem.parser()).size();
+        replica.readRecords(RecordType.LOG, LogRecord.parser()).size()
+            - replica.readRecords(RecordType.CONTROL, LogRecord.parser()).size();
     Set<ByteString> chunkKeys = replica.readContents().keySet();
     chunkKeys.removeIf(RecordType.LOG::matchesKey);
     Invariant.DELETION_IS_FINAL.check(

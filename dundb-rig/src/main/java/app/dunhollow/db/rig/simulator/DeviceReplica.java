@@ -13,7 +13,7 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -298,7 +298,7 @@ final class DeviceReplica extends SimulatedReplica {
 
   private Set<ByteString> readControlHashes() {
     return new HashSet<>(
-        readRecords(RecordType.CONTROL, LogItem.parser()).stream().map(LogItem::getHash).toList());
+        readRecords(RecordType.CONTROL, LogRecord.parser()).stream().map(LogRecord::getHash).toList());
   }
 
   /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */

@@ -9,7 +9,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.BranchRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -151,8 +151,8 @@ final class FinalCheck {
   private void countStoredStates(SimulatedReplica replica) {
     world.trace.countStateIf(
         world.features.containsKey(Feature.CORRUPTION)
-            && replica.readRecords(RecordType.LOG, LogItem.parser()).stream()
-                .anyMatch(LogItem::getSubstituted),
+            && replica.readRecords(RecordType.LOG, LogRecord.parser()).stream()
+                .anyMatch(LogRecord::getSubstituted),
         RareState.ITEM_REPLACED_BY_SNAPSHOT);
     List<BranchRecord> branches = replica.readRecords(RecordType.BRANCH, BranchRecord.parser());
     world.trace.countStateIf(

@@ -2,7 +2,7 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.JoinState;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
@@ -54,7 +54,7 @@ final class LostRecords {
   private static Set<ByteString> findLostKeys(SimulatedReplica replica, Connectivity connectivity) {
     Set<ByteString> intactCopies = new HashSet<>();
     replica
-        .readRecords(RecordType.CONTROL, LogItem.parser())
+        .readRecords(RecordType.CONTROL, LogRecord.parser())
         .forEach(copy -> intactCopies.add(copy.getEntry()));
     for (SimulatedReplica neighbor : connectivity.getNeighbors(replica)) {
       if (!connectivity.findRestrictedAuthors().contains(neighbor.getId())) {

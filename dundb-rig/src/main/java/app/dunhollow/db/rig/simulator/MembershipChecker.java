@@ -7,11 +7,13 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.membership.InvitationView;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -38,9 +40,9 @@ final class MembershipChecker {
   }
 
   private static List<ByteString> listControlHashes(DeviceReplica device, long endPosition) {
-    return device.readRecords(RecordType.CONTROL, LogItem.parser()).stream()
+    return device.readRecords(RecordType.CONTROL, LogRecord.parser()).stream()
         .filter(item -> item.getPosition().getPosition() <= endPosition)
-        .map(LogItem::getHash)
+        .map(LogRecord::getHash)
         .toList();
   }
 
@@ -51,7 +53,7 @@ final class MembershipChecker {
   void checkEncryptionKey(DeviceReplica author, long position) {
     ByteString entry =
         new RecordStore(author.getStore())
-            .getMessageOrEmpty(RecordType.LOG.createKey(position), LogItem.parser())
+            .getMessageOrEmpty(RecordType.LOG.createKey(position), LogRecord.parser())
             .getEntry();
     // The log record of a small commit is stored with the next change, such as a new key.
     ByteString keyId =
@@ -119,7 +121,7 @@ final class MembershipChecker {
       return;
     }
     Invariant.NO_DELETED_VALUES.check(
-        device.readRecords(RecordType.LOG, LogItem.parser()).stream()
+        device.readRecords(RecordType.LOG, LogRecord.parser()).stream()
             .takeWhile(item -> item.getSnapshotSlot() == 0)
             .map(item -> Entry.parse(device.group.getId(), item.getEntry()))
             .noneMatch(
@@ -151,12 +153,13 @@ final class MembershipChecker {
   }
 
   private static Membership readMembershipBefore(DeviceReplica author, long position) {
-    List<LogItem> items = new ArrayList<>(author.readRecords(RecordType.CONTROL, LogItem.parser()));
+    List<LogRecord> items = new ArrayList<>(author.readRecords(RecordType.CONTROL, LogRecord.parser()));
     if (!items.removeIf(item -> item.getPosition().getPosition() > position)) {
       return author.getMembership();
     }
     Membership membership = new Membership(author.group.getFounding());
-    items.forEach(item -> ReplicaState.addControlItem(membership, item));
+    items.forEach(
+        item -> ReplicaState.addControlItem(membership, (EntryItem) LogItem.fromRecord(item)));
     return membership;
   }
 

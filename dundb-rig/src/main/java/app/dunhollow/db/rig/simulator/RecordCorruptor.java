@@ -1,6 +1,6 @@
 package app.dunhollow.db.rig.simulator;
 
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -24,7 +24,7 @@ final class RecordCorruptor {
           .ifPresent(key -> markCorrupt(replica, key, RareState.CHUNK_CORRUPTED));
       return;
     }
-    List<LogItem> items = replica.readRecords(RecordType.LOG, LogItem.parser());
+    List<LogRecord> items = replica.readRecords(RecordType.LOG, LogRecord.parser());
     // The latest items are the most likely to have no other copy.
     int startIndex = choices.drawPercent(30) ? Math.max(0, items.size() - 3) : 0;
     choices
@@ -33,7 +33,7 @@ final class RecordCorruptor {
   }
 
   /** An item and its index record are repaired from each other, so at most one is corrupt. */
-  private static void corruptItemOrIndex(SimulatedReplica replica, LogItem item, boolean index) {
+  private static void corruptItemOrIndex(SimulatedReplica replica, LogRecord item, boolean index) {
     ByteString itemKey = RecordType.LOG.createKey(item.getPosition().getPosition());
     ByteString indexKey = RecordType.INDEX.createKey(item.getBranch(), item.getSequence());
     if (replica.corruptKeys.contains(itemKey) || replica.corruptKeys.contains(indexKey)) {

@@ -2,10 +2,12 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -189,9 +191,9 @@ final class SimulatedGroup {
     Membership membership = new Membership(founding);
     Set<ByteString> addedHashes = new HashSet<>();
     for (SimulatedReplica replica : replicas) {
-      for (LogItem item : replica.readRecords(RecordType.CONTROL, LogItem.parser())) {
+      for (LogRecord item : replica.readRecords(RecordType.CONTROL, LogRecord.parser())) {
         if (addedHashes.add(item.getHash())) {
-          ReplicaState.addControlItem(membership, item);
+          ReplicaState.addControlItem(membership, (EntryItem) LogItem.fromRecord(item));
         }
       }
     }

@@ -7,7 +7,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.proto.SnapshotRecord;
 import app.dunhollow.db.replication.proto.SnapshotState;
@@ -70,18 +70,18 @@ abstract class SimulatedReplica {
   }
 
   /** Returns the writes of the longest log prefix whose items are all {@code intact}. */
-  final BitSet readLogWrites(Predicate<LogItem> intact) {
+  final BitSet readLogWrites(Predicate<LogRecord> intact) {
     return group.ledger.findWritesWithAncestors(
-        readRecords(RecordType.LOG, LogItem.parser()).stream()
+        readRecords(RecordType.LOG, LogRecord.parser()).stream()
             .takeWhile(intact)
-            .map(LogItem::getHash)
+            .map(LogRecord::getHash)
             .toList());
   }
 
   /** Returns the entries and objects by key, in the form that all replicas share. */
   final Map<ByteString, ByteString> readContents() {
     Map<ByteString, ByteString> contents = new LinkedHashMap<>();
-    for (LogItem item : readRecords(RecordType.LOG, LogItem.parser())) {
+    for (LogRecord item : readRecords(RecordType.LOG, LogRecord.parser())) {
       if (!item.getEntry().isEmpty()) {
         contents.put(RecordType.LOG.createKey(item.getPosition().getPosition()), item.getEntry());
       }
@@ -139,7 +139,7 @@ abstract class SimulatedReplica {
   }
 
   private <T> List<T> mapControlRecords(BiFunction<SignedEntry, ControlRecord, T> mapper) {
-    return readRecords(RecordType.CONTROL, LogItem.parser()).stream()
+    return readRecords(RecordType.CONTROL, LogRecord.parser()).stream()
         .map(item -> RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry()))
         .map(
             entry ->

@@ -5,7 +5,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.proto.IndexRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -37,7 +37,7 @@ final class StorageHistory {
             .computeIfAbsent(replica.getId(), unused -> new HashSet<>())
             .add(store.getMessageOrEmpty(key, IndexRecord.parser()).getHash());
       } else if (RecordType.LOG.matchesKey(key)) {
-        recordItem(store.getMessageOrEmpty(key, LogItem.parser()));
+        recordItem(store.getMessageOrEmpty(key, LogRecord.parser()));
       }
     }
     if (keys.stream().anyMatch(RecordType.CONTROL::matchesKey)) {
@@ -46,8 +46,8 @@ final class StorageHistory {
   }
 
   static List<ByteString> readControlHashes(RecordStore store) {
-    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogItem.parser()).stream()
-        .map(LogItem::getHash)
+    return store.readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogRecord.parser()).stream()
+        .map(LogRecord::getHash)
         .toList();
   }
 
@@ -68,7 +68,7 @@ final class StorageHistory {
         .toList();
   }
 
-  private void recordItem(LogItem item) {
+  private void recordItem(LogRecord item) {
     SignedEntry entry = RefusedInputException.parseInput(SignedEntry.parser(), item.getEntry());
     if (entry.getKind() == Entry.KIND_CONTROL) {
       recordControl(

@@ -13,7 +13,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogItem;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedManifest;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -50,7 +50,7 @@ final class GroupCopies {
       long remainingBytes =
           maxBytes - (snapshot == null ? 0 : snapshot.getManifest().getByteCount());
       // One scan sees only whole commits.
-      for (LogItem item : store.readMessages(RecordType.LOG, 1, remainingBytes, LogItem.parser())) {
+      for (LogRecord item : store.readMessages(RecordType.LOG, 1, remainingBytes, LogRecord.parser())) {
         remainingBytes -= item.getSerializedSize();
         copy.addEntries(item.getEntry());
         if (remainingBytes <= 0

@@ -351,7 +351,6 @@ class RepairTest {
 
   private static long countCommitBytes(VirtualFleet.VirtualHost owner, VirtualDevice member) {
     return new EntryLog(new RecordStore(owner.storage.getStore(member.groupId)))
-        .getLastItem()
-        .getTotalCommitBytes();
+        .getCommitBytes();
   }
 }
