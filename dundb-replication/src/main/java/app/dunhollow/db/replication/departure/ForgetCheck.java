@@ -1,15 +1,12 @@
 package app.dunhollow.db.replication.departure;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.maintenance.ForgetAttempt;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.Durability;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayList;
 import java.util.List;

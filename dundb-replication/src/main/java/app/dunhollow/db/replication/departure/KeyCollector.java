@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.departure;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -11,12 +8,12 @@ import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MissingShares;
 import app.dunhollow.db.replication.membership.wire.ShareId;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.KeyGrantRequest;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.state.EntryValidator;

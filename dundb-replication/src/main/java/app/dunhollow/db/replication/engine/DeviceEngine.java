@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.departure.ForgetCheck;
@@ -9,8 +10,10 @@ import app.dunhollow.db.replication.departure.KeyHandover;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.LocalSharing;
+import app.dunhollow.db.replication.join.MemberRedemption;
 import app.dunhollow.db.replication.join.ReinstatementProbe;
 import app.dunhollow.db.replication.join.RejectedRejoin;
+import app.dunhollow.db.replication.maintenance.ForgetAttempt;
 import app.dunhollow.db.replication.maintenance.IndirectConfirmations;
 import app.dunhollow.db.replication.maintenance.InvitationCloser;
 import app.dunhollow.db.replication.maintenance.KeySwitch;
@@ -31,6 +34,9 @@ final class DeviceEngine extends SyncEngine {
   /** Covers a removal notice, a probe and an exchange between hosts at 900 ms of delay. */
   private static final long KEY_RELEASE_TIMEOUT_MILLIS = 6_000;
 
+  final MemberRedemption redemption;
+  final ForgetAttempt forgetAttempt;
+
   private final ReliefPeriod relief;
   private final LocalSharing sharing;
   private final MemberMaintenance maintenance;
@@ -48,6 +54,8 @@ final class DeviceEngine extends SyncEngine {
 
   DeviceEngine(ReplicaState state, Executor executor) {
     super(state, null, executor);
+    redemption = new MemberRedemption(state, loop);
+    forgetAttempt = addComponent(new ForgetAttempt(state, sessions, durability));
     relief = new ReliefPeriod(state, loop);
     sharing = new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair);
     maintenance =
@@ -187,6 +195,11 @@ final class DeviceEngine extends SyncEngine {
       forgetReplies = null;
       replies.complete(null);
     }
+  }
+
+  @Override
+  @Nullable ReplicaError findJoinRefusal() {
+    return redemption.findError();
   }
 
   @Override

@@ -171,7 +171,7 @@ public final class Replica {
     if (member && invitation.isRecoveryKeyOf(getMembership())) {
       recoverAdmin(invitation);
     } else if (member) {
-      loop.getEngine().redemption.redeemInvitation(invitation);
+      getDeviceEngine().redemption.redeemInvitation(invitation);
     } else if (!gate.isJoiningWith(invitation)) {
       getDeviceEngine().beginJoin(invitation);
     }
@@ -230,7 +230,7 @@ public final class Replica {
     recoveryKey.createRecoveryRecords(getMembership(), getId()).forEach(this::appendControl);
     loop.changeEngine(
         engine -> {
-          engine.redemption.grantRecoveredKeys(recoveryKey);
+          getDeviceEngine().redemption.grantRecoveredKeys(recoveryKey);
           return engine;
         });
     flush();
@@ -340,7 +340,7 @@ public final class Replica {
   /** Ends the effect of {@link #prepareForget} on a device that keeps the group. */
   public void cancelForget() {
     if (loop.isLoaded()) {
-      loop.getEngine().forgetAttempt.cancel();
+      getDeviceEngine().forgetAttempt.cancel();
     }
   }
 

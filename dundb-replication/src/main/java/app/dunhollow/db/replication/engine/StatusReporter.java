@@ -9,7 +9,6 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.ExchangeTracker;
 import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.join.Joiner;
-import app.dunhollow.db.replication.join.MemberRedemption;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
 import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 import app.dunhollow.db.replication.membership.Role;
@@ -22,6 +21,7 @@ import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a replica's status from its durable state and its sessions. */
@@ -31,7 +31,7 @@ final class StatusReporter {
   private final SyncSessionTable sessions;
   private final Durability durability;
   private final DigestComparison digests;
-  private final MemberRedemption redemption;
+  private final Supplier<@Nullable ReplicaError> findJoinRefusal;
   private final SnapshotScheduler snapshots;
   private final StallDetector stalls;
   private final StandbyCheck standbys;
@@ -51,7 +51,7 @@ final class StatusReporter {
       DialTable dials,
       Durability durability,
       DigestComparison digests,
-      MemberRedemption redemption,
+      Supplier<@Nullable ReplicaError> findJoinRefusal,
       SnapshotScheduler snapshots) {
     this.snapshots = snapshots;
     this.state = state;
@@ -59,7 +59,7 @@ final class StatusReporter {
     this.sessions = sessions;
     this.durability = durability;
     this.digests = digests;
-    this.redemption = redemption;
+    this.findJoinRefusal = findJoinRefusal;
     stalls = new StallDetector(state, loop, channels, sessions, dials, durability);
     standbys = new StandbyCheck(state, loop, sessions, dials);
   }
@@ -111,7 +111,7 @@ final class StatusReporter {
     if (state.getGate().isAwaitingConfirmation()) {
       return ReplicaError.AWAITING_LINK_CONFIRMATION;
     }
-    ReplicaError refusal = redemption.findError();
+    ReplicaError refusal = findJoinRefusal.get();
     if (refusal != null && lastError.get() == null) {
       return refusal;
     }

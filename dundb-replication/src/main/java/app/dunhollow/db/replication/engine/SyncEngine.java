@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.engine;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelTable;
@@ -13,9 +14,6 @@ import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.departure.KeyCollector;
 import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.fetch.FetchScheduler;
-import app.dunhollow.db.replication.fetch.ObjectServer;
-import app.dunhollow.db.replication.fetch.OfferSender;
-import app.dunhollow.db.replication.fetch.OrderedMessages;
 import app.dunhollow.db.replication.fetch.RecordRepair;
 import app.dunhollow.db.replication.join.Donor;
 import app.dunhollow.db.replication.join.FanOutPacer;
@@ -23,10 +21,8 @@ import app.dunhollow.db.replication.join.IncomingHandshake;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.LimitedAdmissions;
 import app.dunhollow.db.replication.join.LocalIntroductions;
-import app.dunhollow.db.replication.join.MemberRedemption;
 import app.dunhollow.db.replication.maintenance.DeletionStateMachine;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
-import app.dunhollow.db.replication.maintenance.ForgetAttempt;
 import app.dunhollow.db.replication.maintenance.HistoryTransfer;
 import app.dunhollow.db.replication.maintenance.LostItemRecovery;
 import app.dunhollow.db.replication.maintenance.ReplayedSnapshots;
@@ -37,31 +33,24 @@ import app.dunhollow.db.replication.progress.ProgressRecords;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
-import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.session.BacklogSources;
-import app.dunhollow.db.replication.session.CommitFilter;
-import app.dunhollow.db.replication.session.Confirmations;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.HiddenAncestors;
-import app.dunhollow.db.replication.session.LogReceiver;
-import app.dunhollow.db.replication.session.LogSender;
 import app.dunhollow.db.replication.session.LogSummarizer;
 import app.dunhollow.db.replication.session.OutgoingHandshake;
-import app.dunhollow.db.replication.session.RefusedItems;
-import app.dunhollow.db.replication.session.SendPolicy;
+import app.dunhollow.db.replication.session.SessionStarter;
 import app.dunhollow.db.replication.session.SnapshotDemand;
-import app.dunhollow.db.replication.session.SnapshotReceiver;
-import app.dunhollow.db.replication.session.StateExchange;
 import app.dunhollow.db.replication.session.StorageReceipts;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.session.UploadWindow;
-import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.topology.Dialer;
 import app.dunhollow.db.replication.topology.HostCatchUp;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -99,10 +88,10 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final BacklogSources sources;
   final ExpiryClock expiryClock;
   final LimitedAdmissions limitedAdmissions;
-  final MemberRedemption redemption;
+
   final SnapshotScheduler snapshotScheduler;
   final StatusReporter statusReporter;
-  final ForgetAttempt forgetAttempt;
+
   final StorageReceipts receipts;
 
   /** Null on a device. */
@@ -112,16 +101,14 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   private final UploadWindow uploads;
   private final HostQuota quota;
-  private final SnapshotDemand snapshotDemand;
-  private final HiddenAncestors hiddenAncestors;
-  private final DigestComparison digests;
-  private final HistoryTransfer history;
-  private final ReplayedSnapshots replays;
+
+  private final List<SyncComponent> components = new ArrayList<>();
+  private final SessionStarter sessionStarter;
 
   private final LostItemRecovery recovery;
   private final DeletionStateMachine deletion;
   private final FanOutPacer pacer;
-  private final LocalIntroductions introductions;
+
   private final Donor donor;
   private long membershipVersion;
   private long progressSaveMillis = Long.MAX_VALUE;
@@ -136,8 +123,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
     progressRecords = new ProgressRecords(state);
     cursors = new PeerCursors(state, progressRecords);
     durability = new Durability(state, progressRecords, cursors);
-    forgetAttempt = new ForgetAttempt(state, sessions, durability);
-    receipts = new StorageReceipts(state, sessions);
+
+    receipts = addComponent(new StorageReceipts(state, sessions));
     summarizer = new LogSummarizer(state, durability, state.getMachine().environment().clock());
     dialer =
         new Dialer(
@@ -156,23 +143,24 @@ abstract class SyncEngine implements ChannelTable.Listener {
     sources = new BacklogSources(state, loop, sessions, dials);
     uploads = new UploadWindow(loop);
     expiryClock = new ExpiryClock(state, loop, hostPolicy, durability);
-    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, durability);
-    hiddenAncestors = new HiddenAncestors(state, sessions);
-    digests = new DigestComparison(state, loop, sessions);
-    history = new HistoryTransfer(state, sessions, repair, fetchScheduler);
+    SnapshotDemand snapshotDemand =
+        new SnapshotDemand(state, loop, sessions, expiryClock, durability);
+    HiddenAncestors hiddenAncestors = addComponent(new HiddenAncestors(state, sessions));
+    DigestComparison digests = addComponent(new DigestComparison(state, loop, sessions));
+    addComponent(new HistoryTransfer(state, sessions, repair, fetchScheduler));
     snapshotScheduler =
         new SnapshotScheduler(state, loop, sessions, snapshotDemand, hiddenAncestors, digests);
-    replays =
-        new ReplayedSnapshots(state, loop, sessions, snapshotDemand, snapshotScheduler, digests);
+    addComponent(
+        new ReplayedSnapshots(state, loop, sessions, snapshotDemand, snapshotScheduler, digests));
     recovery = new LostItemRecovery(state, loop, snapshotScheduler);
     deletion = new DeletionStateMachine(state, loop, cursors);
-    limitedAdmissions = new LimitedAdmissions(state, loop, sessions);
-    redemption = new MemberRedemption(state, loop);
+    limitedAdmissions = addComponent(new LimitedAdmissions(state, loop, sessions));
+
     catchUp =
         hostPolicy == null
             ? null
             : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
-    introductions = new LocalIntroductions(loop);
+    LocalIntroductions introductions = addComponent(new LocalIntroductions(loop));
     pacer = new FanOutPacer(state, loop);
     donor =
         new Donor(
@@ -197,8 +185,31 @@ abstract class SyncEngine implements ChannelTable.Listener {
             dials,
             durability,
             digests,
-            redemption,
+            this::findJoinRefusal,
             snapshotScheduler);
+    sessionStarter = createSessionStarter(snapshotDemand, hiddenAncestors);
+  }
+
+  private SessionStarter createSessionStarter(
+      SnapshotDemand snapshotDemand, HiddenAncestors hiddenAncestors) {
+    return new SessionStarter(
+        state,
+        loop,
+        lastError,
+        sessions,
+        dials,
+        durability,
+        summarizer,
+        fetchScheduler,
+        repair,
+        quota,
+        sources,
+        uploads,
+        expiryClock,
+        snapshotDemand,
+        hiddenAncestors,
+        receipts,
+        components);
   }
 
   /** Makes the changes that belong in the same commit as the latest events. */
@@ -209,6 +220,11 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   /** Runs before the commit that holds a change of the membership. */
   abstract void handleMembershipChange();
+
+  /** Returns the error of an invitation that a device has redeemed as a member, or null. */
+  @Nullable ReplicaError findJoinRefusal() {
+    return null;
+  }
 
   /** Answers a stream that starts with {@code request}. */
   void serveLocalPeer(Channel channel, ObjectRequest request) {
@@ -357,9 +373,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     sessions.forEach(SyncSession::sendObjects);
     repair.sendRequests(sessions::listChannels, recovery::recoverRecords);
     fetchScheduler.sendRequests();
-    history.startTransferIfNeeded();
-    replays.updateRequests();
-    limitedAdmissions.sendMessages();
+    components.forEach(SyncComponent::finishPass);
     ReplicaStatus status = statusReporter.createStatus(joiner);
     if (progressRecords.hasUnsavedRecords()) {
       progressSaveMillis =
@@ -381,103 +395,13 @@ abstract class SyncEngine implements ChannelTable.Listener {
   }
 
   final SyncSession startSession(Channel channel, Route route, Route peerRoute) {
-    SyncSession.Sending sending = createSending(channel);
-    SyncSession.Receiving receiving = createReceiving(channel, sending.log());
-    SyncSession session =
-        new SyncSession(
-            state,
-            loop,
-            sessions,
-            durability,
-            fetchScheduler,
-            sources,
-            channel,
-            sending,
-            receiving,
-            owner ->
-                new StateExchange(
-                    state,
-                    loop,
-                    sessions,
-                    dials,
-                    cursors,
-                    summarizer,
-                    quota,
-                    sources,
-                    expiryClock,
-                    owner,
-                    receiving.log(),
-                    route,
-                    peerRoute),
-            this::handleGroupMessage);
-    if (sessions.isEmpty()) {
-      sources.recordReconnect();
-      uploads.recordReconnect();
-    }
-    sessions.add(session);
-    loop.markTopologyChanged();
-    return session;
+    return sessionStarter.startSession(channel, route, peerRoute);
   }
 
-  private SyncSession.Sending createSending(Channel channel) {
-    Confirmations confirmations =
-        new Confirmations(state, loop, durability, snapshotDemand, channel.getPeer());
-    ObjectServer server =
-        new ObjectServer(channel, id -> ObjectLookup.findById(state, id), repair::scheduleRepair);
-    OfferSender offers = new OfferSender(channel, server);
-    LogSender sender =
-        new LogSender(
-            state, loop, sessions, snapshotDemand, hiddenAncestors, channel, confirmations, offers);
-    return new SyncSession.Sending(
-        sender,
-        new SendPolicy(state, loop, sessions, dials, durability, uploads, sender),
-        offers,
-        server,
-        confirmations,
-        new RefusedItems(state, loop, lastError, sessions, receipts, channel));
-  }
-
-  private SyncSession.Receiving createReceiving(Channel channel, LogSender sender) {
-    OrderedMessages messages = new OrderedMessages(channel, fetchScheduler);
-    CommitFilter filter = new CommitFilter(state, loop, summarizer, quota, receipts, channel);
-    SnapshotReceiver snapshots =
-        new SnapshotReceiver(
-            state,
-            durability,
-            fetchScheduler,
-            quota,
-            snapshotDemand,
-            channel,
-            sender,
-            filter,
-            messages);
-    return new SyncSession.Receiving(
-        messages,
-        new LogReceiver(state, sessions, durability, channel, sender, snapshots, filter, messages),
-        snapshots,
-        filter);
-  }
-
-  private void handleGroupMessage(SyncSession session, SyncMessage message) {
-    switch (message.getKindCase()) {
-      case ANCESTOR_QUERY -> hiddenAncestors.handleQuery(session, message.getAncestorQuery());
-      case LOCAL_REPORT ->
-          introductions.handleReport(session.getChannel(), message.getLocalReport());
-      case FORGET_QUERY -> forgetAttempt.handleQuery(session, message.getForgetQuery());
-      case FORGET_REPLY -> forgetAttempt.handleReply(session, message.getForgetReply());
-      case RECEIPT_REQUEST -> receipts.handleRequest(session, message.getReceiptRequest());
-      case ANCESTRY_PROOF -> receipts.handleProof(message.getAncestryProof());
-      case STORAGE_RECEIPT -> receipts.handleReceipt(message.getStorageReceipt());
-      case DIGESTS -> digests.handleAnnouncement(session, message.getDigests());
-      case HISTORY_REQUEST -> history.answerRequest(session, message.getHistoryRequest());
-      case HISTORY_REPLY -> history.handleReply(session, message.getHistoryReply());
-      case REPLAY_REQUEST -> replays.handleRequest(session, message.getReplayRequest());
-      case USE_LIMIT ->
-          limitedAdmissions.handleMessage(session.getChannel(), message.getUseLimit());
-      default -> {
-        // A repeated handshake message, or a kind from a later release.
-      }
-    }
+  /** Registers {@code component} for messages and passes, and returns it. */
+  final <T extends SyncComponent> T addComponent(T component) {
+    components.add(component);
+    return component;
   }
 
   private boolean hasMembershipChanged() {

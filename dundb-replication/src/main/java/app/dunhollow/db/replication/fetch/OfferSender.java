@@ -1,14 +1,12 @@
 package app.dunhollow.db.replication.fetch;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.CommitOffer;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.PartialDownload;
 import app.dunhollow.db.replication.proto.SnapshotOffer;
@@ -46,9 +44,12 @@ public final class OfferSender {
     }
     long byteCount = MAX_PUSHED_BYTES;
     if (item instanceof EntryItem entry) {
-    // An offer that pushes nothing counts as one object, which bounds the open transfers.
-    long partBytes = entry.getPartBytes() <= MAX_PUSHED_BYTES ? entry.getPartBytes() : StoredObjects.MAX_OBJECT_BYTES;
-    byteCount = entry.getEntry().size() + partBytes;
+      // An offer that pushes nothing counts as one object, which bounds the open transfers.
+      long partBytes =
+          entry.getPartBytes() <= MAX_PUSHED_BYTES
+              ? entry.getPartBytes()
+              : StoredObjects.MAX_OBJECT_BYTES;
+      byteCount = entry.getEntry().size() + partBytes;
     }
     boolean fits = waitingBytes + byteCount <= MAX_WAITING_BYTES;
     waitingBytes += fits ? byteCount : 0;

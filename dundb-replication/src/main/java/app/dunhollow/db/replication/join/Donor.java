@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.join;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
@@ -18,7 +15,6 @@ import app.dunhollow.db.replication.proto.ExpiryReport;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinDeferred;
 import app.dunhollow.db.replication.proto.JoinRequest;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.PartialDownload;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
@@ -232,7 +228,7 @@ public final class Donor {
     if (fleetMillis != null) {
       accepted.setFleetMillis(fleetMillis);
     }
-    
+
     long byteCount = state.getLog().getControlBytes() + state.getLog().getCommitBytes();
     if (snapshot == null) {
       byteCount += state.getSnapshots().countLogItemBytes();

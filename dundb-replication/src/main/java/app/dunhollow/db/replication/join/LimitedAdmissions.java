@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.membership.AdmissionRequest;
 import app.dunhollow.db.replication.membership.LimitedUse;
 import app.dunhollow.db.replication.membership.UseLimit;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -24,7 +25,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a host's {@link UseAgreement}s to its join requests and to its sessions with hosts. */
-public final class LimitedAdmissions {
+public final class LimitedAdmissions implements SyncComponent {
   private static final long RESEND_MILLIS = 500;
 
   /** How long a request keeps this host connected to the others, so that it can recover. */
@@ -88,7 +89,14 @@ public final class LimitedAdmissions {
     return activeUntilMillis != Long.MIN_VALUE && !loop.pollDeadline(activeUntilMillis);
   }
 
-  public void handleMessage(Channel channel, UseMessage message) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    if (message.hasUseLimit()) {
+      handleUseMessage(session.getChannel(), message.getUseLimit());
+    }
+  }
+
+  private void handleUseMessage(Channel channel, UseMessage message) {
     UseLimit limit = state.getMembership().findUseLimit(message.getInvitationRecord());
     if (limit == null
         || !limit.admitters().containsAll(List.of(state.getSelf(), channel.getPeer()))) {
@@ -144,7 +152,8 @@ public final class LimitedAdmissions {
   }
 
   /** Sends replies and open requests. Every vote must be durable. */
-  public void sendMessages() {
+  @Override
+  public void finishPass() {
     replies.forEach(
         reply ->
             reply.channel().sendMessage(SyncMessage.newBuilder().setUseLimit(reply.message())));

@@ -6,6 +6,8 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.LocalPeers;
 import app.dunhollow.db.replication.proto.LocalReport;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.state.OwnAddresses;
@@ -18,7 +20,7 @@ import java.util.Map;
  * uplink carries a snapshot only a few times. Requests wait while that uplink is full. See
  * journal/classroom-uplink.md.
  */
-public final class LocalIntroductions {
+public final class LocalIntroductions implements SyncComponent {
   private static final long MIN_SNAPSHOT_BYTES = 256 * 1024;
   private static final long POLL_MILLIS = 1_000;
 
@@ -35,7 +37,14 @@ public final class LocalIntroductions {
     this.loop = loop;
   }
 
-  public void handleReport(Channel channel, LocalReport report) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    if (message.hasLocalReport()) {
+      handleReport(session.getChannel(), message.getLocalReport());
+    }
+  }
+
+  private void handleReport(Channel channel, LocalReport report) {
     RefusedInputException.checkInput(
         report.getAddressesCount() <= OwnAddresses.MAX_ADDRESSES,
         "LocalReport has " + report.getAddressesCount() + " addresses");

@@ -70,7 +70,7 @@ public final class Coverage {
   /** Returns whether {@code item} adds nothing to this coverage and the items before it. */
   public boolean containsItem(LogItem item) {
     LogRecord record = item.record;
-if (record.getSnapshotBranchCount() == 0) {
+    if (record.getSnapshotBranchCount() == 0) {
       return getSequence(record.getBranch()) >= record.getSequence();
     }
     for (int offset = 0; offset < record.getSnapshotBranchCount(); offset++) {

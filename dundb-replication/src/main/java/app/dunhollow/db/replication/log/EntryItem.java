@@ -1,7 +1,6 @@
 package app.dunhollow.db.replication.log;
 
 import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogRecord;
 import com.google.protobuf.ByteString;
 
@@ -31,7 +30,9 @@ public final class EntryItem extends LogItem {
   }
 
   /** Returns a copy that is cheap to keep, whose {@link #getEntry} is empty. */
-  public EntryItem withoutContent() { return new EntryItem(record.toBuilder().clearEntry().build()); }
+  public EntryItem withoutContent() {
+    return new EntryItem(record.toBuilder().clearEntry().build());
+  }
 
   public int getBranch() {
     return record.getBranch();

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Scheduler;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
@@ -185,10 +185,11 @@ public final class EntryLog {
   /** Returns the durable control records, in log order. */
   public List<EntryItem> readControlItems() {
     List<EntryItem> items = new ArrayList<>();
-    for (LogRecord record : store.readAllMessages(
-        RecordType.CONTROL,
-        LogRecord.parser(),
-        corruptKey -> getRecord(RecordType.readNumber(corruptKey)))) {
+    for (LogRecord record :
+        store.readAllMessages(
+            RecordType.CONTROL,
+            LogRecord.parser(),
+            corruptKey -> getRecord(RecordType.readNumber(corruptKey)))) {
       items.add(new EntryItem(record));
     }
     return items;

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.log;
 
-import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogRecord;
 import com.google.protobuf.ByteString;
 

@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.DigestAnnouncement;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.proto.TableDigests;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.LogApplier;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * tables in the background. A writer also announces commits that no announcement has covered for an
  * hour.
  */
-public final class DigestComparison {
+public final class DigestComparison implements SyncComponent {
   private static final Logger LOG = LoggerFactory.getLogger(DigestComparison.class);
   private static final long QUIET_MILLIS = 10_000;
 
@@ -122,7 +123,14 @@ public final class DigestComparison {
         .build();
   }
 
-  public void handleAnnouncement(SyncSession source, DigestAnnouncement announcement) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    if (message.hasDigests()) {
+      handleAnnouncement(session, message.getDigests());
+    }
+  }
+
+  private void handleAnnouncement(SyncSession source, DigestAnnouncement announcement) {
     if (source.isTrusted()
         && announcement.getReply()
         && announcement.getSerializedSize() <= MAX_ANNOUNCEMENT_BYTES

@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.ForgetQuery;
 import app.dunhollow.db.replication.proto.ForgetReply;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -22,7 +23,7 @@ import java.util.Set;
  * <p>A device denies all queries from its own query until it is erased or gives up. So a writer
  * that answers positively starts its own attempt later, and no two devices rely on each other.
  */
-public final class ForgetAttempt {
+public final class ForgetAttempt implements SyncComponent {
   private final ReplicaState state;
   private final SyncSessionTable sessions;
   private final Durability durability;
@@ -79,8 +80,17 @@ public final class ForgetAttempt {
     remainingWriters.clear();
   }
 
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    switch (message.getKindCase()) {
+      case FORGET_QUERY -> handleQuery(session, message.getForgetQuery());
+      case FORGET_REPLY -> handleReply(session, message.getForgetReply());
+      default -> {}
+    }
+  }
+
   /** Of two concurrent attempts, that of the greater id restarts, so that the other can succeed. */
-  public void handleQuery(SyncSession session, ForgetQuery query) {
+  private void handleQuery(SyncSession session, ForgetQuery query) {
     if (query.getCancelled()) {
       setPeerForgetting(session, false);
       return;
@@ -102,7 +112,7 @@ public final class ForgetAttempt {
     }
   }
 
-  public void handleReply(SyncSession session, ForgetReply reply) {
+  private void handleReply(SyncSession session, ForgetReply reply) {
     if (reply.getNumber() == queryNumber
         && awaitedSessions.remove(session)
         && reply.getKeepsGroup()) {

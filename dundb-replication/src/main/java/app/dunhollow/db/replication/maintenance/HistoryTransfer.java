@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.maintenance;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.replication.fetch.FetchScheduler;
@@ -11,13 +8,15 @@ import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.HistoryReply;
 import app.dunhollow.db.replication.proto.HistoryRequest;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.EntryValidator;
@@ -41,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * changes only when one of them has sent all commits. A device that must not receive them uses
  * {@link ReplayedSnapshots}. See journal/table-repair.md.
  */
-public final class HistoryTransfer {
+public final class HistoryTransfer implements SyncComponent {
   private static final int REPLY_BYTES = 512 * 1024;
 
   /** Bounds the split commits of a reply, which its receiver handles recursively. */
@@ -73,7 +72,8 @@ public final class HistoryTransfer {
   }
 
   /** Starts a transfer if one is needed. Runs after each commit. */
-  public void startTransferIfNeeded() {
+  @Override
+  public void finishPass() {
     if (!state.getGate().isSnapshotSuspected()
         || SnapshotRequirement.appliesToSelf(state)
         || sessions.contains(source)) {
@@ -99,7 +99,16 @@ public final class HistoryTransfer {
     }
   }
 
-  public void handleReply(SyncSession session, HistoryReply reply) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    switch (message.getKindCase()) {
+      case HISTORY_REQUEST -> answerRequest(session, message.getHistoryRequest());
+      case HISTORY_REPLY -> handleReply(session, message.getHistoryReply());
+      default -> {}
+    }
+  }
+
+  private void handleReply(SyncSession session, HistoryReply reply) {
     if (session != source || missingTips.isEmpty() || !incompleteCommits.isEmpty()) {
       return;
     }
@@ -154,7 +163,7 @@ public final class HistoryTransfer {
         });
   }
 
-  public void answerRequest(SyncSession session, HistoryRequest request) {
+  private void answerRequest(SyncSession session, HistoryRequest request) {
     HistoryReply reply = HistoryReply.getDefaultInstance();
     try {
       if (session.isTrusted()
@@ -192,7 +201,14 @@ public final class HistoryTransfer {
         break;
       }
       position++;
- if (item instanceof EntryItem entry) { partBytes += entry.getPartBytes(); if (coverage.containsItem(item)) { reply.addEntries(entry.getEntry()); } } else if (coverage.containsItem(item)) { return HistoryReply.getDefaultInstance(); }
+      if (item instanceof EntryItem entry) {
+        partBytes += entry.getPartBytes();
+        if (coverage.containsItem(item)) {
+          reply.addEntries(entry.getEntry());
+        }
+      } else if (coverage.containsItem(item)) {
+        return HistoryReply.getDefaultInstance();
+      }
     }
     return reply.setPosition(position < endPosition ? position : 0).build();
   }

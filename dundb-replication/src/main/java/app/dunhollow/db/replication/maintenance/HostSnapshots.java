@@ -45,8 +45,10 @@ final class HostSnapshots {
     }
     for (SyncSession session : sessions) {
       if (session.isPeerHost()) {
-        session.offerSnapshot(state.getSnapshots().getCurrent());
-        snapshotDemand.listRequiredSnapshots().forEach(session::offerRequiredSnapshot);
+        session.getOptionalSnapshots().offerSnapshot(state.getSnapshots().getCurrent());
+        snapshotDemand
+            .listRequiredSnapshots()
+            .forEach(session.getOptionalSnapshots()::offerRequiredSnapshot);
       }
     }
     if (pendingWriter != null && !canBuild(pendingWriter)) {
@@ -54,7 +56,8 @@ final class HostSnapshots {
       timer.cancelAttempt();
     } else if (pendingWriter != null) {
       timer.setRequestFailed(
-          !pendingWriter.isAwaitingBuild() && snapshotDemand.hasUnservedInvitation());
+          !pendingWriter.getOptionalSnapshots().isAwaitingBuild()
+              && snapshotDemand.hasUnservedInvitation());
     }
     SnapshotDemand demand = snapshotDemand;
     boolean urgent = demand.hasWaitingPeer() || demand.hasUnservedInvitation();
@@ -92,7 +95,7 @@ final class HostSnapshots {
       askedWriters.remove(writer);
       askedWriters.add(writer);
       timer.recordAttempt();
-      writer.requestBuild(weight);
+      writer.getOptionalSnapshots().requestBuild(weight);
     }
   }
 

@@ -1,14 +1,12 @@
 package app.dunhollow.db.replication.maintenance;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.DetachedItems;
@@ -146,7 +144,8 @@ public final class LostItemRecovery {
   private List<Long> listPositions(StoredSnapshot snapshot) {
     List<Long> positions = new ArrayList<>();
     for (long position = 1; position <= log.getEnd(); position++) {
-      if (log.findIntactItem(position) instanceof SnapshotItem item && snapshot.listLogItemSlots().contains(item.getSlot())) {
+      if (log.findIntactItem(position) instanceof SnapshotItem item
+          && snapshot.listLogItemSlots().contains(item.getSlot())) {
         positions.add(position);
       }
     }

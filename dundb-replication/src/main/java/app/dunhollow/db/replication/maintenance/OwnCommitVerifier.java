@@ -1,12 +1,9 @@
 package app.dunhollow.db.replication.maintenance;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.state.ReplicaState;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +43,7 @@ public final class OwnCommitVerifier {
 
   private void verifyItem(long position) {
     EntryItem item = state.getLog().findIntactEntry(position);
-    if (item == null ) {
+    if (item == null) {
       return;
     }
     Entry entry = item.parseEntry(state.getGroupId());

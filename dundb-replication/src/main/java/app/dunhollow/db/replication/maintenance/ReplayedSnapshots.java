@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.ReplayRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.SnapshotDemand;
+import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * {@link HistoryTransfer}. Its request travels to a writer that may read them. That writer replays
  * them and builds a snapshot, which returns along the same sessions. See journal/table-repair.md.
  */
-public final class ReplayedSnapshots {
+public final class ReplayedSnapshots implements SyncComponent {
   /** Bounds the work that other members' requests cause. */
   private static final long MIN_REPLAY_INTERVAL_MILLIS = 60_000;
 
@@ -62,7 +63,14 @@ public final class ReplayedSnapshots {
     this.digests = digests;
   }
 
-  public void handleRequest(SyncSession session, ReplayRequest request) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    if (message.hasReplayRequest()) {
+      handleRequest(session, message.getReplayRequest());
+    }
+  }
+
+  private void handleRequest(SyncSession session, ReplayRequest request) {
     checkInput(request.getTipsCount() > 0, "Replay request has no tips");
     if (session.isTrusted()
         && request.getSerializedSize() <= MAX_REQUEST_BYTES
@@ -74,7 +82,8 @@ public final class ReplayedSnapshots {
   }
 
   /** Runs after each commit. */
-  public void updateRequests() {
+  @Override
+  public void finishPass() {
     Set<EntryId> ownTips = listSuspectedTips();
     if (ownTips.isEmpty() && receivedRequests.isEmpty()) {
       demand.setReplayRequests(Set.of());
@@ -120,7 +129,7 @@ public final class ReplayedSnapshots {
         state.getMembership().findInvitationOf(request.session().getPeer());
     return snapshot != null
         && (invitation == null || SnapshotRequirement.isMetBySnapshot(invitation, snapshot))
-        && request.session().tryOfferSnapshot(snapshot);
+        && request.session().getOptionalSnapshots().tryOfferSnapshot(snapshot);
   }
 
   /** A build that is still running has read the suspected rows, and would restore them. */

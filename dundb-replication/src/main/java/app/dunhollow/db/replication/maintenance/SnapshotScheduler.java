@@ -115,15 +115,16 @@ public final class SnapshotScheduler {
   private void updateDevice() {
     boolean requested = false;
     for (SyncSession session : sessions) {
-      SnapshotBuildRequest request = session.getBuildRequest();
+      SnapshotBuildRequest request = session.getOptionalSnapshots().getBuildRequest();
       // Each request gets at most one build, so that continuous writes cannot postpone the offer.
       if (request != null && (requestersOfLastBuild.contains(session) || isMetByCurrent(request))) {
-        session.offerSnapshot(state.getSnapshots().getCurrent());
+        session.getOptionalSnapshots().offerSnapshot(state.getSnapshots().getCurrent());
       } else {
         requested |= request != null;
       }
     }
-    requestersOfLastBuild.removeIf(session -> session.getBuildRequest() == null);
+    requestersOfLastBuild.removeIf(
+        session -> session.getOptionalSnapshots().getBuildRequest() == null);
     if (state.canBuildSnapshot() && (requested || isOwnBuildDue())) {
       startBuild(List.of());
     }
@@ -179,7 +180,7 @@ public final class SnapshotScheduler {
     timer.recordAttempt();
     requestersOfLastBuild.clear();
     sessions.stream()
-        .filter(session -> session.getBuildRequest() != null)
+        .filter(session -> session.getOptionalSnapshots().getBuildRequest() != null)
         .forEach(requestersOfLastBuild::add);
     SnapshotSource source =
         keyId == null || !hasSpaceForBuild()

@@ -1,15 +1,12 @@
 package app.dunhollow.db.replication.objects;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.PartList;
 import app.dunhollow.db.replication.proto.SignedEntry;
@@ -140,8 +137,7 @@ public final class CommitParts {
 
   /** Returns whether every part that the log {@code item} names is readable. */
   public boolean areIntact(EntryItem item) {
-    return item.getPartBytes() == 0
-        || getParts(item.parseEntry(groupId)).verifyObjects();
+    return item.getPartBytes() == 0 || getParts(item.parseEntry(groupId)).verifyObjects();
   }
 
   /**

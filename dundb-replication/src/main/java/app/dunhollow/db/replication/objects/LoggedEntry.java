@@ -1,14 +1,12 @@
 package app.dunhollow.db.replication.objects;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
-import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;

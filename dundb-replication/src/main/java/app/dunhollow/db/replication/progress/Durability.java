@@ -1,17 +1,14 @@
 package app.dunhollow.db.replication.progress;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ProgressRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
@@ -259,7 +256,7 @@ public final class Durability {
     long endPosition = state.getLastOwnPosition(false);
     for (long position = 1; position <= endPosition; position++) {
       EntryItem item = state.getLog().findIntactEntry(position);
-      if (item != null ) {
+      if (item != null) {
         Entry entry = item.parseEntry(state.getGroupId());
         if (!entry.isControl() && state.getMachine().hasKey(entry.getAuthor())) {
           positions.putIfAbsent(entry.getKeyId(), position);

@@ -1,14 +1,10 @@
 package app.dunhollow.db.replication.progress;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
@@ -150,9 +146,7 @@ public final class PeerCursors {
     for (EntryItem item : state.getLog().readControlItems()) {
       boolean unsent =
           item.getPosition() > sentPosition
-              && state
-                  .getMachine()
-                  .hasKey(item.parseEntry(state.getGroupId()).getAuthor());
+              && state.getMachine().hasKey(item.parseEntry(state.getGroupId()).getAuthor());
       List<MachineId> members = new ArrayList<>(unsent ? peers : List.of());
       members.removeIf(peer -> replayed.getRole(peer) == null);
       ReplicaState.addControlItem(replayed, item);

@@ -87,8 +87,7 @@ public final class HostQuota {
 
   /** Membership changes are accepted past the quota, up to the limit for control records. */
   public void checkControlRecord(MachineId peer, Entry entry) {
-    long totalBytes =
-        state.getLog().getControlBytes() + entry.getPayload().size();
+    long totalBytes = state.getLog().getControlBytes() + entry.getPayload().size();
     long limitBytes =
         state.getMembership().getRole(entry.getAuthor()) == Role.ADMIN
             ? MAX_CONTROL_BYTES

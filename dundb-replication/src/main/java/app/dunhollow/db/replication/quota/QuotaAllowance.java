@@ -1,11 +1,7 @@
 package app.dunhollow.db.replication.quota;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.log.EntryItem;
 
 /** Keeps one session from sending commits that its peer, a host, would refuse for the quota. */
 public final class QuotaAllowance {

@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -10,8 +7,8 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryHeader;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.proto.AncestryProof;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -122,10 +119,7 @@ public final class AncestryProofs {
 
   private @Nullable Entry findCommit(long position) {
     EntryItem item = state.getLog().findIntactEntry(position);
-    Entry entry =
-        item == null 
-            ? null
-            : item.parseEntry(state.getGroupId());
+    Entry entry = item == null ? null : item.parseEntry(state.getGroupId());
     return entry == null || entry.isControl() ? null : entry;
   }
 

@@ -1,17 +1,14 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;

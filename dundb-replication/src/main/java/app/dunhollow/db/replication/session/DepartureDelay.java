@@ -1,14 +1,11 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.channel.ExchangeTracker;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.Durability;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -61,8 +58,7 @@ final class DepartureDelay {
   List<EntryItem> listControlItemsBeforeDeparture() {
     findDeparture();
     List<EntryItem> items = new ArrayList<>(state.getLog().readControlItems());
-    items.removeIf(
-        item -> departurePosition != 0 && item.getPosition() >= departurePosition);
+    items.removeIf(item -> departurePosition != 0 && item.getPosition() >= departurePosition);
     return items;
   }
 

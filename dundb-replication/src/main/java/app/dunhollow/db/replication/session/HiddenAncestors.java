@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -10,11 +7,10 @@ import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
-import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.AncestorQuery;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -36,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * tips. Without that proof, a member that holds the snapshot must be sent their commits. A device
  * compares the contents; a host asks the machines that hold the entries in between.
  */
-public final class HiddenAncestors {
+public final class HiddenAncestors implements SyncComponent {
   private record Comparison(StoredSnapshot snapshot, Map<EntryId, EntryId> descendants) {}
 
   private final ReplicaState state;
@@ -90,7 +86,7 @@ public final class HiddenAncestors {
    */
   boolean isRedundantAndUndeliverable(EntryItem item) {
     Ancestry ancestry = state.getAncestry();
-    
+
     ChainId chain = ancestry.getLastId(item.getBranch()).chain();
     if (canDeliver(chain)) {
       return false;
@@ -130,7 +126,14 @@ public final class HiddenAncestors {
     }
   }
 
-  public void handleQuery(SyncSession session, AncestorQuery query) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    if (message.hasAncestorQuery()) {
+      handleQuery(session, message.getAncestorQuery());
+    }
+  }
+
+  private void handleQuery(SyncSession session, AncestorQuery query) {
     EntryId ancestor = EntryId.fromMessage(query.getAncestor());
     EntryId descendant = EntryId.fromMessage(query.getDescendant());
     Ancestry ancestry = state.getAncestry();

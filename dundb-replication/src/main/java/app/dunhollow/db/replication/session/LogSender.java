@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -11,10 +8,12 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.proto.Batch;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -431,7 +430,9 @@ public final class LogSender {
         break;
       }
       boolean heldByPeer =
-          peerCoverage.containsItem(item) || (item instanceof EntryItem entry && hiddenAncestors.isRedundantAndUndeliverable(entry));
+          peerCoverage.containsItem(item)
+              || (item instanceof EntryItem entry
+                  && hiddenAncestors.isRedundantAndUndeliverable(entry));
       if (!heldByPeer && !offers.tryReserve(item)) {
         sendUnlessEmpty(batch, awaitedPosition);
         return false;
@@ -455,8 +456,15 @@ public final class LogSender {
         position++;
         return true;
       }
-      if (heldByPeer || !(item instanceof EntryItem entry)) { position++; continue; }
- if (entry.isStaged()) { staging = true; batch.addStagedEntries(entry.getEntry()); } else if (allowance.tryConsume(entry)) { if (entry.getPartBytes() > 0) {
+      if (heldByPeer || !(item instanceof EntryItem entry)) {
+        position++;
+        continue;
+      }
+      if (entry.isStaged()) {
+        staging = true;
+        batch.addStagedEntries(entry.getEntry());
+      } else if (allowance.tryConsume(entry)) {
+        if (entry.getPartBytes() > 0) {
           sendBatch(batch, awaitedPosition);
           Entry commit = entry.parseEntry(state.getGroupId());
           offers.offerCommit(commit, state.getParts().getParts(commit));

@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
@@ -11,11 +8,12 @@ import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.AncestryProof;
 import app.dunhollow.db.replication.proto.CommitsRefused;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ReceiptRequest;
 import app.dunhollow.db.replication.proto.StorageReceipt;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -110,8 +108,7 @@ public final class RefusedItems {
     } else if (!state.isHost()) {
       firstItems = refusedItems;
       long writerPosition = ForgetCheck.findLastWriterPosition(state);
-      hasConfirmedItem =
-          firstItems.values().removeIf(item -> item.getPosition() <= writerPosition);
+      hasConfirmedItem = firstItems.values().removeIf(item -> item.getPosition() <= writerPosition);
     }
   }
 
@@ -187,9 +184,7 @@ public final class RefusedItems {
     List<StorageReceipt> tipReceipts = listTipReceipts(author);
     examinedReceipts.addAll(tipReceipts);
     AncestryProof proof =
-        receipts
-            .getProofs()
-            .createProof(author, firstItem.getPosition(), tipReceipts);
+        receipts.getProofs().createProof(author, firstItem.getPosition(), tipReceipts);
     if (proof != null) {
       receipts.getProofs().verifyProof(proof);
       channel.sendMessage(SyncMessage.newBuilder().setAncestryProof(proof));

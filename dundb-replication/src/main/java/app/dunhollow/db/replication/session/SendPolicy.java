@@ -36,6 +36,9 @@ public final class SendPolicy {
   /** The end of the prefix that the session has begun to send. */
   private long targetPosition;
 
+  /** The prefix that the peer may receive before its admission has arrived in order. */
+  private long provedPosition;
+
   public SendPolicy(
       ReplicaState state,
       EventLoop loop,
@@ -119,8 +122,29 @@ public final class SendPolicy {
     }
   }
 
+  /** Records that the peer has proved its membership against all records of the present log. */
+  void recordMembershipProof() {
+    provedPosition = state.getLog().getEnd();
+  }
+
+  /** Returns whether new entries for {@code session} can wait while joins occupy the uplink. */
+  boolean canHoldFanOut(SyncSession session) {
+    return !session.isPeerHost()
+        && !session.isServingJoin()
+        && sender.hasAnnouncedEnd()
+        && !session.getConfirmations().isReplyOwed();
+  }
+
+  /** Sends the prefix that a peer may receive although it is neither a member nor a host. */
+  void sendToUntrustedPeer(SyncSession session) {
+    long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(session.getPeer()));
+    if (hasPeerSummary() && endPosition > 0) {
+      sendPrefix(session, endPosition);
+    }
+  }
+
   /** Sends the items up to {@code endPosition}. Only an upload asks for a confirmation. */
-  void sendPrefix(SyncSession session, long endPosition) {
+  private void sendPrefix(SyncSession session, long endPosition) {
     sender.sendItems(
         Math.min(endPosition, departureDelay.computeSendLimit(session)),
         uploads.getAwaitedPosition(session));

@@ -179,7 +179,7 @@ public final class StateExchange {
   public void applySummary(LogSummary received) {
     LogSummary summary = summarizer.expandHash(received);
     sources.recordSummary(session, summary);
-    session.recordPeerSnapshot(summary.getSnapshotWeight());
+    session.getOptionalSnapshots().recordPeerSnapshot(summary.getSnapshotWeight());
     if (session.getSender().applySummary(summary)) {
       sendPolicy.recordSummary();
       sendPolicy.setActive(session.isActive());

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Passes the signed confirmations of writers through readers, whose own word does not count. They
  * are only in memory, because a requester asks again on each new session.
  */
-public final class StorageReceipts {
+public final class StorageReceipts implements SyncComponent {
   public static final int MAX_ENTRY_COUNT = 256;
   private static final int MAX_REQUEST_COUNT = 64;
 
@@ -84,14 +84,24 @@ public final class StorageReceipts {
         .orElse(null);
   }
 
-  public void handleRequest(SyncSession session, ReceiptRequest request) {
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    switch (message.getKindCase()) {
+      case RECEIPT_REQUEST -> handleRequest(session, message.getReceiptRequest());
+      case ANCESTRY_PROOF -> handleProof(message.getAncestryProof());
+      case STORAGE_RECEIPT -> handleReceipt(message.getStorageReceipt());
+      default -> {}
+    }
+  }
+
+  private void handleRequest(SyncSession session, ReceiptRequest request) {
     checkRequest(request);
     if (!state.isHost() && state.isTrusted(session.getPeer())) {
       addRequest(request).requesters.putIfAbsent(session, new HashSet<>());
     }
   }
 
-  public void handleReceipt(StorageReceipt receipt) {
+  private void handleReceipt(StorageReceipt receipt) {
     ReceiptRequest request = receipt.getRequest();
     checkRequest(request);
     checkInput(
@@ -109,7 +119,7 @@ public final class StorageReceipts {
     }
   }
 
-  public void handleProof(AncestryProof proof) {
+  private void handleProof(AncestryProof proof) {
     if (proof.hasReceipt()) {
       handleReceipt(proof.getReceipt());
     }

@@ -16,14 +16,9 @@ import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.Route;
-import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
-import com.google.protobuf.ByteString;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,12 +55,12 @@ public final class SyncSession implements ChannelHandler {
   private final PeerCursors cursors;
   private final FetchScheduler fetchScheduler;
   private final BacklogSources sources;
-  private final BiConsumer<SyncSession, SyncMessage> groupHandler;
+  private final List<SyncComponent> components;
   private final Channel channel;
   private final MachineId peer;
   private final Confirmations confirmations;
   private final ObjectServer server;
-  private final OfferSender offers;
+  private final OptionalSnapshots optionalSnapshots;
   private final OrderedMessages orderedMessages;
   private final SnapshotReceiver snapshotReceiver;
   private final LogSender sender;
@@ -86,18 +81,11 @@ public final class SyncSession implements ChannelHandler {
 
   private boolean peerIsHost;
   private boolean peerRefusedCommits;
-  private long peerSnapshotWeight;
-  private final Set<ByteString> offeredRequiredIds = new HashSet<>(0);
-  private @Nullable SnapshotBuildRequest buildRequest;
-  private boolean awaitingBuild;
 
   private final TransferProgress transferProgress = new TransferProgress();
 
   /** On a donor: the end of the log when it accepted the peer's join. */
   private long joinTargetPosition;
-
-  /** The prefix that the peer may receive before its admission has arrived in order. */
-  private long provedPosition;
 
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
   public SyncSession(
@@ -111,7 +99,7 @@ public final class SyncSession implements ChannelHandler {
       Sending sending,
       Receiving receiving,
       Function<SyncSession, StateExchange> createExchange,
-      BiConsumer<SyncSession, SyncMessage> groupHandler) {
+      List<SyncComponent> components) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -119,12 +107,12 @@ public final class SyncSession implements ChannelHandler {
     this.fetchScheduler = fetchScheduler;
     this.sources = sources;
     this.channel = channel;
-    this.groupHandler = groupHandler;
+    this.components = components;
     peer = channel.getPeer();
     startMillis = loop.getNowMillis();
     confirmations = sending.confirmations();
     server = sending.server();
-    offers = sending.offers();
+    optionalSnapshots = new OptionalSnapshots(channel, sending);
     sender = sending.log();
     sendPolicy = sending.policy();
     orderedMessages = receiving.messages();
@@ -174,6 +162,10 @@ public final class SyncSession implements ChannelHandler {
 
   public StateExchange getExchange() {
     return exchange;
+  }
+
+  public OptionalSnapshots getOptionalSnapshots() {
+    return optionalSnapshots;
   }
 
   SendPolicy getSendPolicy() {
@@ -272,10 +264,6 @@ public final class SyncSession implements ChannelHandler {
     return server.getSentObjectCount();
   }
 
-  public boolean isOfferingSnapshot() {
-    return server.hasTransfer(ObjectPurpose.OPTIONAL_SNAPSHOT);
-  }
-
   public boolean isDownloadingOptionalSnapshot() {
     return snapshotReceiver.hasOptionalDownload() && !channel.isSuspected();
   }
@@ -293,28 +281,10 @@ public final class SyncSession implements ChannelHandler {
     return confirmations.getPeerStoredPosition() < joinTargetPosition;
   }
 
-  /** Returns the unanswered request of the peer, a host. */
-  public @Nullable SnapshotBuildRequest getBuildRequest() {
-    return buildRequest;
-  }
-
-  /** Asks the peer, a writer, for a snapshot that replaces one of {@code weight}. */
-  public void requestBuild(long weight) {
-    awaitingBuild = true;
-    channel.sendMessage(
-        SyncMessage.newBuilder()
-            .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
-  }
-
-  /** Returns whether the peer has offered no snapshot since {@link #requestBuild}. */
-  public boolean isAwaitingBuild() {
-    return awaitingBuild;
-  }
-
   /** Records that the peer has proved its membership against all records of the present log. */
   public void markMembershipProved(Membership proof) {
     sender.getDeletedValues().recordProof(proof);
-    provedPosition = state.getLog().getEnd();
+    sendPolicy.recordMembershipProof();
   }
 
   public void markJoinTarget() {
@@ -345,44 +315,6 @@ public final class SyncSession implements ChannelHandler {
     removedByOwnLog &= !trusted;
   }
 
-  void recordPeerSnapshot(long weight) {
-    peerSnapshotWeight = Math.max(peerSnapshotWeight, weight);
-  }
-
-  /**
-   * Offers {@code snapshot} to a host that lacks or has requested it, once that holds its entries.
-   */
-  public void offerSnapshot(@Nullable StoredSnapshot snapshot) {
-    if (!canOfferSnapshot()) {
-      return;
-    }
-    if (snapshot != null
-        && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
-      peerSnapshotWeight = snapshot.getManifest().getWeight();
-      offers.offerOptionalSnapshot(snapshot);
-    }
-    buildRequest = null;
-  }
-
-  /** Offers {@code snapshot} whatever its weight. Returns false if entries must precede it. */
-  public boolean tryOfferSnapshot(StoredSnapshot snapshot) {
-    boolean offered = canOfferSnapshot();
-    if (offered) {
-      offers.offerOptionalSnapshot(snapshot);
-    }
-    return offered;
-  }
-
-  /** Offers {@code snapshot} once to a host that lacks one for an invitation. */
-  public void offerRequiredSnapshot(StoredSnapshot snapshot) {
-    if (confirmations.isPeerAwaitingSnapshot()
-        && canOfferSnapshot()
-        && !isOfferingSnapshot()
-        && offeredRequiredIds.add(snapshot.getManifest().getId())) {
-      offers.offerOptionalSnapshot(snapshot);
-    }
-  }
-
   /** Returns whether the peer has refused a commit, and so confirms no further position. */
   boolean hasPeerRefusedCommits() {
     return peerRefusedCommits;
@@ -390,10 +322,6 @@ public final class SyncSession implements ChannelHandler {
 
   public RefusedItems getRefusedItems() {
     return refusedItems;
-  }
-
-  private boolean canOfferSnapshot() {
-    return sendPolicy.isSending() && sender.hasSentAll();
   }
 
   /** Sends whatever is due. The log must be durable. */
@@ -404,11 +332,7 @@ public final class SyncSession implements ChannelHandler {
     } else if (findStandbyExchange() != null) {
       standby.sendPending();
     }
-    if (holdFanOut
-        && !peerIsHost
-        && !isServingJoin()
-        && sender.hasAnnouncedEnd()
-        && !confirmations.isReplyOwed()) {
+    if (holdFanOut && sendPolicy.canHoldFanOut(this)) {
       return;
     }
     if (trusted) {
@@ -417,11 +341,8 @@ public final class SyncSession implements ChannelHandler {
       sender.sendPositions();
       filter.reviewRefusals(isCaughtUp(), receiver.getPeerPosition());
       refusedItems.reviewItems(getPeerInstance());
-    } else if (sendPolicy.hasPeerSummary()) {
-      long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(peer));
-      if (endPosition > 0) {
-        sendPolicy.sendPrefix(this, endPosition);
-      }
+    } else {
+      sendPolicy.sendToUntrustedPeer(this);
     }
   }
 
@@ -453,7 +374,7 @@ public final class SyncSession implements ChannelHandler {
     switch (message.getKindCase()) {
       case BATCH -> handleBatch(message.getBatch());
       case SNAPSHOT_OFFER -> {
-        awaitingBuild &= !message.getSnapshotOffer().getOptional();
+        optionalSnapshots.recordOffer(message.getSnapshotOffer());
         if (message.getSnapshotOffer().getOptional() || !receiver.isAwaitingRestart()) {
           snapshotReceiver.handleOffer(message.getSnapshotOffer());
         }
@@ -464,13 +385,19 @@ public final class SyncSession implements ChannelHandler {
         }
       }
       case OBJECT_REPLY -> fetchScheduler.handleReply(channel, message.getObjectReply());
-      case BUILD_REQUEST -> buildRequest = peerIsHost ? message.getBuildRequest() : null;
+      case BUILD_REQUEST ->
+          optionalSnapshots.setBuildRequest(peerIsHost ? message.getBuildRequest() : null);
       case COMMITS_REFUSED -> {
         peerRefusedCommits = true;
         refusedItems.handleReport(message.getCommitsRefused());
       }
 
-      default -> groupHandler.accept(this, message);
+      default -> {
+        // No component handles a repeated handshake message, or a kind from a later release.
+        for (SyncComponent component : components) {
+          component.handleMessage(this, message);
+        }
+      }
     }
   }
 

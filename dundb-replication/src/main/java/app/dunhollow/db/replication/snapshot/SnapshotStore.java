@@ -1,13 +1,9 @@
 package app.dunhollow.db.replication.snapshot;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SnapshotRecord;
 import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -140,7 +136,8 @@ public final class SnapshotStore {
     Coverage coverage = computeCoverage(snapshot, log);
     long prefixEnd = coverage.extendPrefix(0, log.getEnd());
     // A snapshot can omit an early commit, which must not make the whole log count as its tail.
-    long coveredBytes = log.countAppendedCommitBytes(
+    long coveredBytes =
+        log.countAppendedCommitBytes(
             Math.max(prefixEnd, log.getEnd() - coverage.countUncoveredEntries(prefixEnd)));
     snapshot.saveState(
         snapshot.getState().toBuilder()

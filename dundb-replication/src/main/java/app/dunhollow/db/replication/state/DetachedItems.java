@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -10,11 +7,13 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.DetachedItem;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -129,7 +128,9 @@ public final class DetachedItems {
   public void truncateLog() {
     EntryLog log = state.getLog();
     // A log must not end in the staged control records of a detached snapshot.
-    while (!log.isIntact(truncationPosition - 1) || (log.findIntactItem(truncationPosition - 1) instanceof EntryItem previous && previous.isStaged())) {
+    while (!log.isIntact(truncationPosition - 1)
+        || (log.findIntactItem(truncationPosition - 1) instanceof EntryItem previous
+            && previous.isStaged())) {
       truncationPosition--;
     }
     long number = state.getGate().getLastDetachedNumber();
@@ -343,7 +344,8 @@ public final class DetachedItems {
         DetachedItem.newBuilder()
             .addAllIds(EntryId.toMessages(ids))
             .setInTables(isInTables(position));
-    LogItem found = state.getLog().findIntactItem(position); if (found instanceof SnapshotItem snapshotItem) {
+    LogItem found = state.getLog().findIntactItem(position);
+    if (found instanceof SnapshotItem snapshotItem) {
       Manifest manifest = state.getSnapshots().getBySlot(snapshotItem.getSlot()).getManifest();
       return detached
           .setSnapshotId(manifest.getId())
@@ -351,7 +353,8 @@ public final class DetachedItems {
           .build();
     }
     EntryItem item = (EntryItem) found;
-if (item != null && isRefused != null
+    if (item != null
+        && isRefused != null
         && isRefused.test(ids.get(0).chain().author(), position)) {
       state.getParts().deleteParts(item);
       return null;

@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -12,12 +9,14 @@ import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DeletionState;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -506,7 +505,8 @@ public final class LogApplier {
       if (coverage.containsItem(item)) {
         continue;
       }
-      if (item instanceof SnapshotItem) { installer.addConcurrentCommit(self, ByteString.EMPTY);
+      if (item instanceof SnapshotItem) {
+        installer.addConcurrentCommit(self, ByteString.EMPTY);
         continue;
       }
       Entry entry = ((EntryItem) item).parseEntry(groupId);
@@ -530,7 +530,8 @@ public final class LogApplier {
    */
   private Map.Entry<MachineId, ByteString> readOwnCommit(long position, KeyRing keyRing) {
     try {
-      Entry entry = log.getItem(position) instanceof EntryItem item ? item.parseEntry(groupId) : null;
+      Entry entry =
+          log.getItem(position) instanceof EntryItem item ? item.parseEntry(groupId) : null;
       if (entry != null && !entry.isControl() && isOwnAuthor.test(entry.getAuthor())) {
         SymmetricKey key = keyRing.findKey(entry.getKeyId());
         return Map.entry(

@@ -1,14 +1,13 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import com.google.protobuf.ByteString;
@@ -177,7 +176,9 @@ public final class LogRewrite {
 
   private Set<StoredSnapshot> listSnapshotsOfLog() {
     return LongStream.rangeClosed(1, state.getLog().getEnd())
-        .mapToObj(state.getLog()::getItem).filter(SnapshotItem.class::isInstance).map(item -> state.getSnapshots().getBySlot(((SnapshotItem) item).getSlot()))
+        .mapToObj(state.getLog()::getItem)
+        .filter(SnapshotItem.class::isInstance)
+        .map(item -> state.getSnapshots().getBySlot(((SnapshotItem) item).getSlot()))
         .collect(Collectors.toSet());
   }
 }

@@ -1,14 +1,14 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.objects.CommitParts;
@@ -91,7 +91,9 @@ final class LogSalvage {
       store.deleteRecord(RecordType.LOG.createKey(position));
       store.deleteRecord(RecordType.CONTROL.createKey(position));
       DetachedItem.Builder detached =
-          item instanceof EntryItem entry ? appendEntry(log, entry, position <= prefixEnd) : appendSnapshot(log, (SnapshotItem) item, position <= prefixEnd);
+          item instanceof EntryItem entry
+              ? appendEntry(log, entry, position <= prefixEnd)
+              : appendSnapshot(log, (SnapshotItem) item, position <= prefixEnd);
       if (detached != null) {
         store.putMessage(
             RecordType.DETACHED.createKey(detachedNumber--),
@@ -121,9 +123,11 @@ final class LogSalvage {
   private boolean hasOwnRemoval(Set<Long> positions) {
     Membership complete = membership.copy();
     for (long position : positions) {
-      if (!(readItem(position) instanceof EntryItem item)) { continue; }
-Entry entry = item.parseEntry(groupId); if (entry.isControl()
-          && complete.acceptsRecord(entry.getAuthor(), entry.getPayload())) {
+      if (!(readItem(position) instanceof EntryItem item)) {
+        continue;
+      }
+      Entry entry = item.parseEntry(groupId);
+      if (entry.isControl() && complete.acceptsRecord(entry.getAuthor(), entry.getPayload())) {
         ReplicaState.addControlItem(complete, item);
       }
     }
@@ -150,7 +154,8 @@ Entry entry = item.parseEntry(groupId); if (entry.isControl()
   }
 
   /** Returns the item to detach, or null. */
-  private DetachedItem.@Nullable Builder appendEntry(EntryLog log, EntryItem item, boolean inPrefix) {
+  private DetachedItem.@Nullable Builder appendEntry(
+      EntryLog log, EntryItem item, boolean inPrefix) {
     Entry entry = item.parseEntry(groupId);
     if (!inPrefix && !(log.getAncestry().holdsParents(entry) && staysAfterGap(entry))) {
       return DetachedItem.newBuilder().addIds(entry.getId().toMessage()).setEntry(item.getEntry());
@@ -189,7 +194,8 @@ Entry entry = item.parseEntry(groupId); if (entry.isControl()
   private LogItem readItem(long position) {
     RecordType type =
         store.isReadable(RecordType.LOG.createKey(position)) ? RecordType.LOG : RecordType.CONTROL;
-    return LogItem.fromRecord(store.getMessageOrEmpty(type.createKey(position), LogRecord.parser()));
+    return LogItem.fromRecord(
+        store.getMessageOrEmpty(type.createKey(position), LogRecord.parser()));
   }
 
   private @Nullable StoredSnapshot findSnapshot(SnapshotItem item) {

@@ -1,15 +1,12 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.LogItem;
-import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.objects.LoggedEntry;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import app.dunhollow.db.replication.objects.StoredObjects;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.RecordType;
@@ -94,7 +91,8 @@ public final class ObjectLookup {
   }
 
   private static @Nullable StoredObjects findParts(ReplicaState state, long position) {
-    EntryItem item = state.getLog().findIntactEntry(position); return item == null || item.getPartBytes() == 0
+    EntryItem item = state.getLog().findIntactEntry(position);
+    return item == null || item.getPartBytes() == 0
         ? null
         : state.getParts().getParts(item.parseEntry(state.getGroupId()));
   }

@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureBatch;
@@ -21,6 +18,7 @@ import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
@@ -32,7 +30,6 @@ import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.GateRecord;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -128,9 +125,7 @@ public final class ReplicaState {
 
   /** Returns the size of the entries and snapshots of the log. */
   public long countLogBytes() {
-    return log.getCommitBytes()
-        + log.getControlBytes()
-        + snapshots.countLogItemBytes();
+    return log.getCommitBytes() + log.getControlBytes() + snapshots.countLogItemBytes();
   }
 
   /** Returns the machine under the key that it has in this group. */

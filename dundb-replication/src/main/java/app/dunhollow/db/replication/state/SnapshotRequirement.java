@@ -1,14 +1,13 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -90,15 +89,15 @@ public final class SnapshotRequirement {
       InvitationRecord invitation, LogItem item, ReplicaState state) {
     LogApplier applier = state.getApplier();
     if (!invitation.getRequiresSnapshot()
-        || (applier != null
-            && applier.getLaterFormats().isSkipped(item.getPosition()))) {
+        || (applier != null && applier.getLaterFormats().isSkipped(item.getPosition()))) {
       return false;
     }
     if (item instanceof SnapshotItem snapshotItem) {
       return !isMetBySnapshot(invitation, state.getSnapshots().getBySlot(snapshotItem.getSlot()));
     }
     EntryItem entry = (EntryItem) item;
-return excludesEntry( invitation, state.getAncestry().getLastId(entry.getBranch()).chain(), entry.getSequence());
+    return excludesEntry(
+        invitation, state.getAncestry().getLastId(entry.getBranch()).chain(), entry.getSequence());
   }
 
   /** Like {@link #excludesItem}, for the entry of {@code chain} at {@code sequence}. */

@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
@@ -12,6 +9,9 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogRecord;
@@ -190,7 +190,7 @@ public final class TableReplayer {
           && !state.getLog().listIdsAt(position).isEmpty();
     }
     EntryItem entryItem = (EntryItem) item;
-Entry entry = entryItem.parseEntry(groupId);
+    Entry entry = entryItem.parseEntry(groupId);
     return state.getAncestry().containsEntry(entry.getId())
         && state.getParts().areIntact(entryItem)
         && (!entry.isControl()

@@ -1,13 +1,9 @@
 package app.dunhollow.db.replication.topology;
 
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.core.net.Endpoint;
-import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.progress.PeerCursors;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -51,8 +47,7 @@ final class ClosureConfirmations {
     closurePositions.clear();
     if (new InvitationClosures(state.getMembership()).hasSingleKeyHolder()) {
       for (EntryItem item : state.getLog().readControlItems()) {
-        if (InvitationClosures.isClosure(
-            item.parseEntry(state.getGroupId()).getPayload())) {
+        if (InvitationClosures.isClosure(item.parseEntry(state.getGroupId()).getPayload())) {
           closurePositions.add(item.getPosition());
         }
       }

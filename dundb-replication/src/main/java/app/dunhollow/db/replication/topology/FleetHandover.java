@@ -1,9 +1,5 @@
 package app.dunhollow.db.replication.topology;
 
-import java.util.Optional;
-import app.dunhollow.db.replication.log.SnapshotItem;
-import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.LogItem;
 import static java.util.stream.Collectors.toCollection;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -11,10 +7,10 @@ import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.FleetChange;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.PeerCursors;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -23,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,8 +118,7 @@ final class FleetHandover {
   private Optional<EntryItem> findItem(ByteString recordId) {
     return state.getLog().readControlItems().stream()
         .filter(item -> item.getHash().startsWith(recordId))
-        .findFirst()
-        ;
+        .findFirst();
   }
 
   private boolean hasConfirmed(Endpoint host, long position) {

@@ -106,7 +106,7 @@ public final class HostSync {
     boolean confirmed = false;
     for (SyncSession session : sessions) {
       if (session.getPeer().equals(host)) {
-        if (session.isOfferingSnapshot()) {
+        if (session.getOptionalSnapshots().isOfferingSnapshot()) {
           return false;
         }
         confirmed |= session.getConfirmations().getPeerStoredPosition() >= getTargetPosition();

@@ -198,7 +198,8 @@ class JoinTest {
     EntryLog founderLog = new EntryLog(new RecordStore(group.founder.disk));
     EntryLog donorLog = new EntryLog(new RecordStore(donor.disk));
     donorLog.appendEntry(
-        Entry.parse(group.groupId, founderLog.findIntactEntry(founderLog.getEnd()).getEntry()), false);
+        Entry.parse(group.groupId, founderLog.findIntactEntry(founderLog.getEnd()).getEntry()),
+        false);
     donorLog.commit();
     donor.start();
 

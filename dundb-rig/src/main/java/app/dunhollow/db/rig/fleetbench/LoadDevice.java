@@ -13,7 +13,6 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.transport.SocketTransport;
 import app.dunhollow.db.transport.session.SessionNetwork;

@@ -298,7 +298,9 @@ final class DeviceReplica extends SimulatedReplica {
 
   private Set<ByteString> readControlHashes() {
     return new HashSet<>(
-        readRecords(RecordType.CONTROL, LogRecord.parser()).stream().map(LogRecord::getHash).toList());
+        readRecords(RecordType.CONTROL, LogRecord.parser()).stream()
+            .map(LogRecord::getHash)
+            .toList());
   }
 
   /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */

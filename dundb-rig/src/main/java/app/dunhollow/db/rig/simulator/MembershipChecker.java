@@ -153,7 +153,8 @@ final class MembershipChecker {
   }
 
   private static Membership readMembershipBefore(DeviceReplica author, long position) {
-    List<LogRecord> items = new ArrayList<>(author.readRecords(RecordType.CONTROL, LogRecord.parser()));
+    List<LogRecord> items =
+        new ArrayList<>(author.readRecords(RecordType.CONTROL, LogRecord.parser()));
     if (!items.removeIf(item -> item.getPosition().getPosition() > position)) {
       return author.getMembership();
     }

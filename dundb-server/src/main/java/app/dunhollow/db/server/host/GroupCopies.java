@@ -50,7 +50,8 @@ final class GroupCopies {
       long remainingBytes =
           maxBytes - (snapshot == null ? 0 : snapshot.getManifest().getByteCount());
       // One scan sees only whole commits.
-      for (LogRecord item : store.readMessages(RecordType.LOG, 1, remainingBytes, LogRecord.parser())) {
+      for (LogRecord item :
+          store.readMessages(RecordType.LOG, 1, remainingBytes, LogRecord.parser())) {
         remainingBytes -= item.getSerializedSize();
         copy.addEntries(item.getEntry());
         if (remainingBytes <= 0

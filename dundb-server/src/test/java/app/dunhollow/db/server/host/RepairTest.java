@@ -350,7 +350,6 @@ class RepairTest {
   }
 
   private static long countCommitBytes(VirtualFleet.VirtualHost owner, VirtualDevice member) {
-    return new EntryLog(new RecordStore(owner.storage.getStore(member.groupId)))
-        .getCommitBytes();
+    return new EntryLog(new RecordStore(owner.storage.getStore(member.groupId))).getCommitBytes();
   }
 }
