@@ -8,7 +8,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>dundb-prototypes</artifactId>
-  <description>The transport candidates of journal/transport-choice.md. Not part of the product.</description>
+  <description>Models and rejected designs that the journal names. Not part of the product.</description>
 
   <dependencies>
     <dependency>
