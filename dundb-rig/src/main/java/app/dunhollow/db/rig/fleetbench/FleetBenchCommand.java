@@ -1,16 +1,24 @@
 package app.dunhollow.db.rig.fleetbench;
 
-import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
-
 import app.dunhollow.db.core.crypto.SignatureCache;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.rig.cluster.LocalCluster;
+import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.rig.fleetbench.device.Histogram;
+import app.dunhollow.db.rig.fleetbench.device.OperationKind;
+import app.dunhollow.db.rig.fleetbench.device.PopulationOptions;
 import app.dunhollow.db.server.command.NativeX25519;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -21,45 +29,38 @@ import picocli.CommandLine.Option;
     name = "fleet",
     showDefaultValues = true,
     sortOptions = false,
-    description =
-        "Runs open-loop joins, reconnects and writes over Zipf-skewed groups on real hosts.")
+    description = "Runs open-loop joins, reconnects and writes against real hosts. Needs Linux.")
 public final class FleetBenchCommand implements Callable<Integer> {
-  /** The heap of the systemd unit. */
-  private static final List<String> HOST_JVM_OPTIONS =
-      List.of("-Xmx4g", "-XX:+UseTransparentHugePages");
+  /** The owners of a dormant group, and the members of another, verify the same signatures. */
+  private static final int SIGNATURE_CACHE_SLOT_COUNT = 1 << 18;
 
-  /**
-   * The members of a group verify the same signatures, which was over half of the generator's CPU.
-   */
-  private static final int SIGNATURE_CACHE_SLOT_COUNT = 1 << 22;
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(30);
+  private static final Duration QUIET_TIMEOUT = Duration.ofMinutes(3);
 
-  @Option(names = "--hosts", description = "Host processes.")
-  int hostCount = 3;
-
-  @Mixin final PopulationOptions populationOptions = new PopulationOptions();
+  /** Lets the hosts on other machines see a settled fleet too, before any is stopped. */
+  private static final Duration STOP_DELAY = Duration.ofSeconds(20);
 
   @Option(
       names = "--phase",
       converter = PhaseConverter.class,
       defaultValue = "seconds=20,joins=14,reconnects=140,commits=500,online=200",
-      description = {
-        "Repeatable. Rates are per second. Can also have"
-            + " deadline-ms=N and event=kill|pause|restart|erase|classroom|add|drain."
-      })
+      description = "Repeatable. Rates are per second. Also: classroom-joins=N, deadline-ms=N.")
   List<Phase> phases = new ArrayList<>();
 
   @Option(
-      names = "--host-cpus",
-      description = "CPU list for taskset. Repeatable: the hosts take the lists in turn.")
-  List<String> hostCpus = new ArrayList<>();
+      names = "--event",
+      converter = EventConverter.class,
+      description = {
+        "Repeatable: kind=KIND,at=SECOND[,seconds=N][,hosts=0+3|all]. KIND is kill, pause,"
+            + " slow (with cores=X), erase, upgrade, add, drain, heap, cut (with"
+            + " loss-percent=X) or external."
+      })
+  List<Event> events = new ArrayList<>();
 
-  @Option(names = "--jvm-option", description = "An option for the hosts' JVMs. Repeatable.")
-  List<String> jvmOptions = new ArrayList<>();
-
-  @Option(names = "--data-dir", description = "Parent of the temporary data directory.")
-  @Nullable Path dataDirectory;
-
+  @Mixin final HostOptions hostOptions = new HostOptions();
+  @Mixin final PopulationOptions population = new PopulationOptions();
   @Mixin final MachineOptions machine = new MachineOptions();
+  @Mixin final ReportOptions reportOptions = new ReportOptions();
 
   static final class PhaseConverter implements ITypeConverter<Phase> {
     @Override
@@ -68,50 +69,123 @@ public final class FleetBenchCommand implements Callable<Integer> {
     }
   }
 
-  @Override
-  public Integer call() throws IOException {
-    requireAtLeast("--hosts", hostCount, 1);
-    populationOptions.checkRanges();
-    machine.checkRanges(hostCount, populationOptions.groupCount, phases);
-    NativeX25519.installInBackground();
-    SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
-    try (LocalCluster cluster = LocalCluster.createTemporary(dataDirectory)) {
-      cluster.addJvmOptions(HOST_JVM_OPTIONS);
-      cluster.addJvmOptions(jvmOptions);
-      HostProcesses hosts =
-          new HostProcesses(cluster, machine, hostCount, hostCpus, populationOptions.seed);
-      Measurements measurements = runBenchmark(hosts, cluster.getDirectory());
-      if (machine.measurementsFile != null) {
-        measurements.writeFile(machine.measurementsFile);
-      }
-      if (!machine.isDistributed()) {
-        return FleetReport.mergeMeasurements(List.of(measurements)).publishTo(null);
-      }
-      hosts.awaitEndOfJoins();
-      return 0;
+  static final class EventConverter implements ITypeConverter<Event> {
+    @Override
+    public Event convert(String text) {
+      return Event.parse(text);
     }
   }
 
-  private Measurements runBenchmark(HostProcesses hosts, Path directory) throws IOException {
-    try (LoadGenerator generator =
-        new LoadGenerator(machine, populationOptions, hosts.readCredential())) {
-      long startNanos = System.nanoTime();
-      generator.foundGroups(
-          machine.runsClassroom() && !machine.runsLoad()
-              ? Phase.countEvents(phases, Phase.Event.CLASSROOM)
-              : machine.computeShare(populationOptions.groupCount),
-          directory);
-      double setupSeconds = (System.nanoTime() - startNanos) / 1e9;
-      List<Measurements.PhaseMeasurements> results =
-          new PhaseRunner(machine, hosts, generator).runPhases(phases);
-      int lateGroupCount = generator.checkWrites();
-      return new Measurements(
-          machine.describeOrigin(phases),
-          setupSeconds,
-          generator.getFoundedBytesPerGroup(),
-          results,
-          lateGroupCount,
-          generator.getFailures());
+  @Override
+  public Integer call() throws IOException {
+    checkRanges();
+    NativeX25519.installInBackground();
+    SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
+    Measurements measurements;
+    try (LocalCluster cluster = LocalCluster.createTemporary(hostOptions.dataDirectory);
+        LoadGenerator generator = new LoadGenerator(machine, population, hostOptions.hostCount)) {
+      HostProcesses hosts = new HostProcesses(cluster, machine, hostOptions, population.seed);
+      HostDisks disks = new HostDisks(hosts, population.seed);
+      timeStep("dormant groups", () -> disks.writeDormantGroups(hostOptions.dormantGroupCount));
+      timeStep(
+          "hosts ready", () -> Tasks.runInParallel(hosts.listLocalIndexes(), hosts::startHost));
+      timeStep("hosts settled", () -> checkSettled(hosts));
+      timeStep(
+          "founding",
+          () -> generator.foundGroups(hosts.readCredential(), phases, cluster.getDirectory()));
+      timeStep("first sessions", () -> generator.connectDevices(phases.get(0)));
+      measurements = runPhases(hosts, disks, generator);
     }
+    if (machine.measurementsFile != null) {
+      measurements.writeFile(machine.measurementsFile);
+    }
+    return machine.isDistributed() ? 0 : reportOptions.publishReport(List.of(measurements));
+  }
+
+  private void checkRanges() {
+    hostOptions.checkRanges();
+    population.checkRanges();
+    reportOptions.checkRanges();
+    int hostCount = hostOptions.hostCount + Event.countEvents(events, Event.Kind.ADD);
+    machine.checkRanges(hostCount, population.groupCount, phases);
+    for (Event event : events) {
+      if (event.atSecond() + event.seconds() > Phase.sumSeconds(phases)
+          || event.hostIndexes().stream().anyMatch(index -> index >= hostCount)) {
+        throw new InvalidRequestException(
+            String.format(
+                "--event is %s, expected an end within %d s and hosts below %d",
+                event.text(), Phase.sumSeconds(phases), hostCount));
+      }
+    }
+  }
+
+  private Measurements runPhases(HostProcesses hosts, HostDisks disks, LoadGenerator generator) {
+    long startNanos = machine.computeStartNanos();
+    int seconds = Phase.sumSeconds(phases);
+    EventRunner eventRunner = new EventRunner(hosts, generator, startNanos);
+    List<CompletableFuture<List<String>>> eventNotes =
+        events.stream().map(event -> Tasks.supplyAsync(() -> eventRunner.runEvent(event))).toList();
+    CompletableFuture<List<Measurements.Usage>> usage =
+        Tasks.supplyAsync(
+            () -> new UsageSampler(hosts, generator).sampleSeconds(startNanos, seconds));
+    CompletableFuture<List<Measurements.HostState>> hostStates =
+        Tasks.supplyAsync(() -> readHostStates(hosts, startNanos));
+    Map<OperationKind, NavigableMap<Integer, Histogram>> histograms =
+        generator.runPhases(phases, startNanos);
+    List<String> notes = Tasks.awaitAll(eventNotes).stream().flatMap(List::stream).toList();
+    usage.join();
+    hostStates.join();
+    generator.stopLoad(histograms);
+    return new Measurements(
+        machine.describeOrigin(),
+        phases,
+        notes,
+        histograms,
+        usage.join(),
+        hostStates.join(),
+        generator.listExpectedGroups(hosts.readHostList()),
+        awaitQuiet(hosts),
+        disks.readFrontiers(),
+        generator.listFailures());
+  }
+
+  private List<Measurements.HostState> readHostStates(HostProcesses hosts, long startNanos) {
+    List<Measurements.HostState> states = new ArrayList<>();
+    for (int count = 1; count <= phases.size(); count++) {
+      int second = Phase.sumSeconds(phases.subList(0, count));
+      Tasks.sleepUntil(startNanos + TimeUnit.SECONDS.toNanos(second));
+      hosts.getLocalHosts().stream()
+          .map(host -> host.readState(second))
+          .filter(Objects::nonNull)
+          .forEach(states::add);
+    }
+    return states;
+  }
+
+  private boolean awaitQuiet(HostProcesses hosts) {
+    if (!machine.isDistributed()) {
+      return hosts.awaitQuiet(QUIET_TIMEOUT);
+    }
+    if (machine.runsLoad()) {
+      return true;
+    }
+    // The generators on other machines still wait for their last operations.
+    Tasks.sleep(Duration.ofMillis(phases.get(phases.size() - 1).load().timeoutMillis()));
+    boolean quiet = hosts.awaitQuiet(QUIET_TIMEOUT);
+    Tasks.sleep(STOP_DELAY);
+    return quiet;
+  }
+
+  private static void checkSettled(HostProcesses hosts) {
+    if (!hosts.awaitSettled(START_TIMEOUT)) {
+      throw new IllegalStateException("The fleet has not settled within " + START_TIMEOUT);
+    }
+  }
+
+  private void timeStep(String name, Runnable step) {
+    long startNanos = System.nanoTime();
+    step.run();
+    System.err.printf(
+        Locale.ROOT, "setup: %s %.1f s%n", name, (System.nanoTime() - startNanos) / 1e9);
   }
 }

@@ -1,208 +1,89 @@
 package app.dunhollow.db.rig.fleetbench;
 
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.rig.fleetbench.Measurements.HostUsage;
-import app.dunhollow.db.rig.fleetbench.Measurements.Interval;
-import app.dunhollow.db.rig.fleetbench.Measurements.PhaseMeasurements;
-import app.dunhollow.db.rig.fleetbench.Measurements.Timing;
-import app.dunhollow.db.rig.report.Distribution;
+import app.dunhollow.db.rig.fleetbench.device.Histogram;
+import app.dunhollow.db.rig.fleetbench.device.OperationKind;
+import app.dunhollow.db.rig.fleetbench.device.OperationLog;
 import app.dunhollow.db.rig.report.Report;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The result of {@link FleetBenchCommand}, over all of its machines. */
+/** The result of a fleet benchmark, over all of its machines. */
 record FleetReport(
-    double setupSeconds, List<PhaseResult> phases, int lateGroupCount, List<String> failures)
+    List<IntervalResult> intervals, List<String> notes, WriteCheck writes, List<String> failures)
     implements Report {
-  /**
-   * The outcome of one kind of operation in one phase.
-   *
-   * @param throughput the operations per second whose measured part ended within the phase
-   * @param latencyMillis counts a failed operation as infinite
-   * @param otherGroupsLatencyMillis during the event, without the groups that it affects
-   */
-  record OperationResult(
-      String name,
-      double throughput,
-      Distribution latencyMillis,
-      Distribution otherGroupsLatencyMillis,
-      Map<String, Long> failureCounts) {
-    static OperationResult summarizeTimings(
-        String name, List<Timing> timings, int seconds, Interval event) {
-      long endedCount =
-          timings.stream()
-              .filter(timing -> timing.scheduledMillis() + timing.latencyMillis() < seconds * 1e3)
-              .count();
-      return new OperationResult(
-          name,
-          (double) endedCount / seconds,
-          Distribution.of(timings, Timing::latencyMillis),
-          Distribution.of(
-              timings.stream()
-                  .filter(
-                      timing -> !timing.affected() && event.containsTime(timing.scheduledMillis()))
-                  .toList(),
-              Timing::latencyMillis),
-          timings.stream()
-              .map(Timing::failure)
-              .filter(Objects::nonNull)
-              .collect(Collectors.groupingBy(text -> text, Collectors.counting())));
+  /** {@code intervalSeconds} is 0 for one interval per phase. */
+  static FleetReport mergeMeasurements(List<Measurements> machines, int intervalSeconds) {
+    checkOrigins(machines);
+    Map<OperationKind, NavigableMap<Integer, Histogram>> histograms =
+        new EnumMap<>(OperationKind.class);
+    List<String> notes = new ArrayList<>();
+    List<WriteCheck.ExpectedGroup> groups = new ArrayList<>();
+    Map<String, Map<String, Map<String, Long>>> disks = new HashMap<>();
+    for (Measurements machine : machines) {
+      OperationLog.mergeHistograms(machine.histograms(), histograms);
+      notes.addAll(machine.notes());
+      groups.addAll(machine.expectedGroups());
+      disks.putAll(machine.disks());
     }
-
-    String formatLine() {
-      String line =
-          String.format(
-              Locale.ROOT,
-              "  %s %.0f/s, p50 %.0f, p99 %.0f ms",
-              name,
-              throughput,
-              latencyMillis.p50(),
-              latencyMillis.p99());
-      int otherCount = otherGroupsLatencyMillis.count();
-      return otherCount == 0
-          ? line
-          : line + String.format(Locale.ROOT, ", others %.0f", otherGroupsLatencyMillis.p99());
-    }
-  }
-
-  /**
-   * The result of one phase.
-   *
-   * @param generatorCores of the busiest generator
-   * @param eventSeconds how long the fleet took to absorb the phase's event
-   * @param refillMegabytesPerSecond from the erased host's readiness, counting only the entries of
-   *     the setup
-   */
-  record PhaseResult(
-      Phase phase,
-      List<OperationResult> operations,
-      List<HostUsage> hosts,
-      double generatorCores,
-      double eventSeconds,
-      double refillMegabytesPerSecond) {
-    static PhaseResult mergeMeasurements(List<PhaseMeasurements> parts, long bytesPerGroup) {
-      Phase phase = parts.get(0).phase();
-      Map<String, List<Timing>> timings = new LinkedHashMap<>();
-      List<HostUsage> hosts = new ArrayList<>();
-      Interval event = new Interval(0, 0);
-      double generatorCores = 0;
-      for (PhaseMeasurements part : parts) {
-        part.timings()
-            .forEach(
-                (name, values) ->
-                    timings.computeIfAbsent(name, unused -> new ArrayList<>()).addAll(values));
-        hosts.addAll(part.hosts());
-        event = Objects.requireNonNullElse(part.event(), event);
-        generatorCores = Math.max(generatorCores, part.generatorCores());
-      }
-      hosts.sort(Comparator.comparingInt(HostUsage::hostIndex));
-      List<OperationResult> operations = new ArrayList<>();
-      for (Map.Entry<String, List<Timing>> entry : timings.entrySet()) {
-        operations.add(
-            OperationResult.summarizeTimings(
-                entry.getKey(), entry.getValue(), phase.seconds(), event));
-      }
-      double eventSeconds = (event.endMillis() - event.startMillis()) / 1e3;
-      double refillRate =
-          phase.event() == Phase.Event.ERASE
-              ? hosts.get(0).storedGroupCount() / 1e6 * bytesPerGroup / eventSeconds
-              : 0;
-      return new PhaseResult(phase, operations, hosts, generatorCores, eventSeconds, refillRate);
-    }
-
-    String formatLine() {
-      String line =
-          String.format(
-              Locale.ROOT,
-              "cores: hosts %.2f, host 0 %.2f, generator %.1f; %d MiB, %d connections",
-              hosts.stream().mapToDouble(HostUsage::cores).sum(),
-              hosts.get(0).cores(),
-              generatorCores,
-              hosts.stream().mapToLong(HostUsage::mebibytes).max().orElseThrow(),
-              hosts.stream().mapToLong(HostUsage::connectionCount).sum());
-      if (phase.event() != Phase.Event.NONE) {
-        line +=
-            String.format(
-                Locale.ROOT,
-                "; %s %.1f s, groups %s",
-                phase.event(),
-                eventSeconds,
-                hosts.stream().map(HostUsage::storedGroupCount).toList());
-      }
-      if (phase.event() == Phase.Event.ERASE) {
-        line += String.format(Locale.ROOT, ", refill %.0f MB/s", refillMegabytesPerSecond);
-      }
-      return line;
-    }
-  }
-
-  /** {@code machines} must be all machines of one run. */
-  static FleetReport mergeMeasurements(List<Measurements> machines) {
-    checkComplete(machines);
-    long bytesPerGroup =
-        machines.stream().mapToLong(Measurements::foundedBytesPerGroup).max().orElseThrow();
-    List<String> failures = new ArrayList<>();
+    WriteCheck writes = WriteCheck.compareDisks(groups, disks);
+    List<String> failures =
+        writes.describeFailures(machines.stream().allMatch(Measurements::quiet));
     machines.forEach(machine -> failures.addAll(machine.failures()));
-    List<PhaseResult> results = new ArrayList<>();
-    while (results.size() < machines.get(0).phases().size()) {
-      PhaseResult result =
-          PhaseResult.mergeMeasurements(
-              machines.stream().map(machine -> machine.phases().get(results.size())).toList(),
-              bytesPerGroup);
-      results.add(result);
-      for (OperationResult operation : result.operations()) {
-        String subject = operation.name() + "s in phase " + results.size();
-        operation
-            .failureCounts()
-            .forEach((cause, count) -> failures.add(count + " " + subject + ": " + cause));
+
+    List<IntervalResult> intervals = new ArrayList<>();
+    int second = 0;
+    for (Phase phase : machines.get(0).phases()) {
+      for (int phaseEnd = second + phase.seconds(); second < phaseEnd; ) {
+        int endSecond =
+            intervalSeconds == 0 ? phaseEnd : Math.min(phaseEnd, second + intervalSeconds);
+        IntervalResult interval =
+            IntervalResult.compute(phase, second, endSecond, histograms, machines);
+        intervals.add(interval);
+        if (!phase.allowsUnfinished()) {
+          failures.addAll(interval.describeUnfinished());
+        }
+        second = endSecond;
       }
     }
-    return new FleetReport(
-        machines.stream().mapToDouble(Measurements::setupSeconds).max().orElseThrow(),
-        results,
-        machines.stream().mapToInt(Measurements::lateGroupCount).sum(),
-        failures);
+    return new FleetReport(intervals, notes, writes, failures);
   }
 
   @Override
   public List<String> formatLines() {
     List<String> lines = new ArrayList<>();
-    for (PhaseResult result : phases) {
-      lines.add(result.formatLine());
-      result.operations().forEach(operation -> lines.add(operation.formatLine()));
-    }
-    lines.add(String.format(Locale.ROOT, "setup %.1f s", setupSeconds));
-    lines.add(lateGroupCount + " groups delivered a replicated write only after the final join");
+    intervals.forEach(interval -> lines.addAll(interval.formatLines()));
+    lines.addAll(notes);
+    lines.add(
+        String.format(
+            "disks: of %d groups, %d have lost a replicated write, and %d lack a copy of one",
+            writes.groupCount(), writes.lostGroups().size(), writes.incompleteGroups().size()));
     return lines;
   }
 
-  /** A report without one of the machines would hide that machine's failures. */
-  private static void checkComplete(List<Measurements> machines) {
-    List<Measurements.Origin> origins =
-        machines.stream()
-            .map(Measurements::origin)
-            .sorted(Comparator.comparingInt(Measurements.Origin::machineIndex))
-            .toList();
-    Measurements.Origin first = origins.get(0);
-    List<Measurements.Origin> expectedOrigins =
+  private static void checkOrigins(List<Measurements> machines) {
+    Measurements.Origin first = machines.get(0).origin();
+    Set<Measurements.Origin> expected =
         IntStream.range(0, first.machineCount())
             .mapToObj(
                 index ->
                     new Measurements.Origin(first.startEpochSeconds(), index, first.machineCount()))
-            .toList();
-    if (!origins.equals(expectedOrigins)) {
+            .collect(Collectors.toSet());
+    List<Measurements.Origin> origins = machines.stream().map(Measurements::origin).toList();
+    if (origins.size() != expected.size() || !origins.containsAll(expected)) {
       throw new InvalidRequestException(
-          "Expected one file from each of the "
+          "The files are from "
+              + origins
+              + ", expected one file from each of the "
               + first.machineCount()
-              + " machines of one run, but got "
-              + origins);
+              + " machines of one run");
     }
   }
 }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** {@code dundb rig bench fleet-report}. */
@@ -19,9 +20,11 @@ public final class FleetReportCommand implements Callable<Integer> {
       description = "The --measurements file of each machine.")
   List<Path> files = new ArrayList<>();
 
+  @Mixin final ReportOptions reportOptions = new ReportOptions();
+
   @Override
   public Integer call() throws IOException {
-    return FleetReport.mergeMeasurements(files.stream().map(Measurements::readFile).toList())
-        .publishTo(null);
+    reportOptions.checkRanges();
+    return reportOptions.publishReport(files.stream().map(Measurements::readFile).toList());
   }
 }

@@ -1,10 +1,12 @@
 package app.dunhollow.db.rig.fleetbench;
 
-import static java.util.Objects.requireNonNull;
-
-import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.rig.cluster.Build;
 import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.rig.cluster.Tasks;
@@ -12,225 +14,174 @@ import app.dunhollow.db.server.fleet.FleetDirectory;
 import app.dunhollow.db.server.fleet.FleetEditor;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.fleet.FleetStatus;
+import app.dunhollow.db.server.host.OfflineStorage;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.net.URI;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
-/** The hosts under test that run on this machine, each in its own process. */
+/** The fleet under test, and those of its hosts that run on this machine. Thread-safe. */
 final class HostProcesses {
-  private static final Duration SETTLE_TIMEOUT = Duration.ofMinutes(10);
+  /** The heap of the systemd unit. */
+  private static final List<String> HOST_JVM_OPTIONS =
+      List.of("-Xmx4g", "-XX:+UseTransparentHugePages");
 
-  private static final int FAILED_HOST_INDEX = 0;
-  private static final int DRAINED_HOST_INDEX = 1;
+  private static final Duration STATUS_INTERVAL = Duration.ofMillis(500);
+  private static final Duration QUIET_INTERVAL = Duration.ofSeconds(3);
 
-  private record HostProcess(ChildProcess process, Path dataDirectory, String metricsAddress) {}
+  /** A host below this load is running no transfer. */
+  private static final double QUIET_CORES = 0.3;
 
   private final LocalCluster cluster;
   private final MachineOptions machine;
-  private final List<String> cpuLists;
+  private final HostOptions options;
   private final FleetDirectory fleet;
-  private final Map<Integer, HostProcess> hosts = new ConcurrentSkipListMap<>();
+  private final Map<Integer, HostProcess> localHosts = new ConcurrentSkipListMap<>();
+
+  /** On all machines, including drained hosts. */
+  private final List<Address> addresses = new CopyOnWriteArrayList<>();
 
   /** Gives the same keys on all machines of a run. */
   private final Random keyRandom;
 
-  /** On all machines, including drained hosts. */
-  private int hostCount;
-
-  HostProcesses(
-      LocalCluster cluster,
-      MachineOptions machine,
-      int initialHostCount,
-      List<String> cpuLists,
-      long seed)
+  /** Creates the fleet's keys and its first list, and starts nothing. */
+  HostProcesses(LocalCluster cluster, MachineOptions machine, HostOptions options, long seed)
       throws IOException {
-    this.cpuLists = cpuLists;
     this.cluster = cluster;
     this.machine = machine;
+    this.options = options;
+    cluster.addJvmOptions(HOST_JVM_OPTIONS);
+    cluster.addJvmOptions(options.jvmOptions);
+    if (options.logDirectory != null) {
+      cluster.setLogDirectory(options.logDirectory);
+    }
     keyRandom = machine.isDistributed() ? new Random(seed) : new SecureRandom();
     fleet = new FleetDirectory(cluster.getDirectory().resolve("fleet"));
-    List<Address> addresses = new ArrayList<>();
-    while (hostCount < initialHostCount) {
-      addresses.add(allocateAddress(hostCount++));
+    while (addresses.size() < options.hostCount) {
+      allocateAddress();
     }
     fleet.createFleet(addresses, List.of(), FleetCredential.DEFAULT_QUOTA_BYTES, keyRandom);
-    Tasks.runInParallel(
-        IntStream.range(0, hostCount).filter(machine::runsHost).boxed().toList(), this::startHost);
-    // Waits for the hosts on the other machines.
-    publishHostList();
+  }
+
+  static String getHostName(int hostIndex) {
+    return "host-" + hostIndex;
   }
 
   FleetCredential readCredential() {
     return FleetFiles.readCredential(fleet.getCredentialFile());
   }
 
-  /** Signs the list that {@code event} requires, if any. Every machine keeps its own copy. */
-  void editHostList(Phase.Event event) throws IOException {
-    if (event == Phase.Event.ADD) {
-      new FleetEditor(fleet).addHost(allocateAddress(hostCount++), keyRandom);
-    } else if (event == Phase.Event.DRAIN) {
-      new FleetEditor(fleet).drainHost(getHostName(DRAINED_HOST_INDEX));
-    }
+  HostList readHostList() {
+    return FleetFiles.readHostList(fleet.getHostListFile());
   }
 
-  /** Returns whether the host that {@code event} fails, adds or drains is on this machine. */
-  boolean runsTargetOf(Phase.Event event) {
-    return machine.runsHost(
-        switch (event) {
-          case ADD -> hostCount - 1;
-          case DRAIN -> DRAINED_HOST_INDEX;
-          default -> FAILED_HOST_INDEX;
+  int getHostCount() {
+    return addresses.size();
+  }
+
+  Address getAddress(int hostIndex) {
+    return addresses.get(hostIndex);
+  }
+
+  List<Integer> listLocalIndexes() {
+    return IntStream.range(0, getHostCount()).filter(machine::runsHost).boxed().toList();
+  }
+
+  Collection<HostProcess> getLocalHosts() {
+    return localHosts.values();
+  }
+
+  /** Opens the storage of a local host that is not running. */
+  OfflineStorage openStorage(int hostIndex, Environment environment, PeerNetwork network) {
+    String name = getHostName(hostIndex);
+    return new OfflineStorage(
+        new Machine(FleetFiles.readKey(fleet.getHostKeyFile(name)), environment, network),
+        cluster.getDirectory().resolve(name));
+  }
+
+  /** Starts the host if it belongs to this machine, and returns when it is ready. */
+  void startHost(int index) {
+    if (!machine.runsHost(index)) {
+      return;
+    }
+    String name = getHostName(index);
+    String metricsAddress = cluster.allocateAddress();
+    if (!options.cpuLists.isEmpty()) {
+      cluster.setCommandPrefix(
+          name, List.of("taskset", "-c", options.cpuLists.get(index % options.cpuLists.size())));
+    }
+    if (options.buildDirectory != null) {
+      cluster.setBuild(name, Build.findInCheckout(options.buildDirectory), List.of());
+    }
+    ChildProcess process = cluster.startHost(fleet, name, List.of("--metrics=" + metricsAddress));
+    localHosts.put(
+        index,
+        new HostProcess(index, process, cluster.getDirectory().resolve(name), metricsAddress));
+  }
+
+  /** Signs a list with one more host, and returns its index. Every machine keeps its own copy. */
+  synchronized int addHost() throws IOException {
+    new FleetEditor(fleet).addHost(allocateAddress(), keyRandom);
+    return getHostCount() - 1;
+  }
+
+  /** Signs a list without the host. */
+  synchronized void drainHost(int index) throws IOException {
+    new FleetEditor(fleet).drainHost(getHostName(index));
+  }
+
+  /** Publishes the list, and returns whether no host had work left within {@code timeout}. */
+  boolean awaitSettled(Duration timeout) {
+    return Tasks.waitUntil(
+        timeout,
+        () -> {
+          if (FleetStatus.publishAndQuery(fleet, null).isSettled()) {
+            return true;
+          }
+          Tasks.sleep(STATUS_INTERVAL);
+          return false;
         });
   }
 
-  /**
-   * Causes {@code event}. Returns when a restarted host is ready, an erased host is refilled, or a
-   * new list has settled.
-   */
-  void beginEvent(Phase.Event event) {
-    switch (event) {
-      case KILL -> getFailedHost().process().kill();
-      case PAUSE -> getFailedHost().process().pause();
-      case RESTART -> {
-        getFailedHost().process().kill();
-        getFailedHost().process().start();
-      }
-      case ERASE ->
-          checkSettled(
-              () ->
-                  parseNumber(fetchMetrics(getFailedHost()), "dundb_groups_pending_repair ") == 0);
-      case ADD -> {
-        startHost(hostCount - 1);
-        publishHostList();
-      }
-      case DRAIN -> publishHostList();
-      default -> {}
-    }
+  /** Returns whether the fleet was settled and the local hosts idle within {@code timeout}. */
+  boolean awaitQuiet(Duration timeout) {
+    return Tasks.waitUntil(
+        timeout,
+        () -> {
+          Map<Integer, Long> startMillis = readCpuMillis();
+          Tasks.sleep(QUIET_INTERVAL);
+          double limitMillis = QUIET_CORES * QUIET_INTERVAL.toMillis();
+          return readCpuMillis().entrySet().stream()
+                  .allMatch(
+                      host ->
+                          host.getValue() - startMillis.getOrDefault(host.getKey(), 0L)
+                              < limitMillis)
+              && awaitSettled(Duration.ZERO);
+        });
   }
 
-  void restartWithEmptyDisk() {
-    HostProcess host = getFailedHost();
-    host.process().kill();
-    Directories.deleteTree(host.dataDirectory());
-    host.process().start();
-  }
-
-  /** Brings back a host that {@code event} has stopped. */
-  void endEvent(Phase.Event event) {
-    if (event == Phase.Event.KILL) {
-      getFailedHost().process().start();
-    } else if (event == Phase.Event.PAUSE) {
-      getFailedHost().process().resume();
-    }
-  }
-
-  /** Returns the CPU time of each host, by its index. */
+  /** Returns the CPU time of each local host, by its index. */
   Map<Integer, Long> readCpuMillis() {
     Map<Integer, Long> cpuMillis = new TreeMap<>();
-    hosts.forEach((index, host) -> cpuMillis.put(index, host.process().getCpuTime().toMillis()));
+    localHosts.forEach(
+        (index, host) -> cpuMillis.put(index, host.process().getCpuTime().toMillis()));
     return cpuMillis;
   }
 
-  /** Linux only. */
-  Measurements.HostUsage readUsage(int hostIndex, double cores) throws IOException {
-    HostProcess host = requireNonNull(hosts.get(hostIndex));
-    String memory = Files.readString(Path.of("/proc/" + host.process().getPid() + "/smaps_rollup"));
-    String metrics = fetchMetrics(host);
-    return new Measurements.HostUsage(
-        hostIndex,
-        cores,
-        parseNumber(memory, "Pss:") / 1024,
-        parseNumber(metrics, "dundb_stored_groups "),
-        parseNumber(metrics, "dundb_connections "));
-  }
-
-  /** Keeps the hosts running while the generators on other machines check for lost writes. */
-  void awaitEndOfJoins() {
-    for (HostProcess host : hosts.values()) {
-      long previousCount;
-      long joinCount = countJoins(host);
-      do {
-        // A generator starts its check when its last operation has ended or timed out.
-        Tasks.sleep(Duration.ofSeconds(Population.TIMEOUT_SECONDS + 2));
-        previousCount = joinCount;
-        joinCount = countJoins(host);
-      } while (joinCount != previousCount);
-    }
-  }
-
-  private static long countJoins(HostProcess host) {
-    return parseNumber(fetchMetrics(host), "dundb_join_latency_seconds_count ");
-  }
-
-  private HostProcess getFailedHost() {
-    return requireNonNull(hosts.get(FAILED_HOST_INDEX));
-  }
-
-  private Address allocateAddress(int hostIndex) {
-    return Address.parse(
-        machine.isDistributed() ? machine.hostAddresses.get(hostIndex) : cluster.allocateAddress());
-  }
-
-  private static String getHostName(int hostIndex) {
-    return "host-" + hostIndex;
-  }
-
-  private void publishHostList() {
-    checkSettled(() -> FleetStatus.publishAndQuery(fleet, null).isSettled());
-  }
-
-  private static void checkSettled(BooleanSupplier settled) {
-    if (!Tasks.waitUntil(SETTLE_TIMEOUT, settled)) {
-      throw new IllegalStateException("The fleet has not settled within " + SETTLE_TIMEOUT);
-    }
-  }
-
-  private void startHost(int index) {
-    String name = getHostName(index);
-    Path dataDirectory = cluster.getDirectory().resolve(name);
-    String metricsAddress = cluster.allocateAddress();
-    if (!cpuLists.isEmpty()) {
-      cluster.setCommandPrefix(
-          name, List.of("taskset", "-c", cpuLists.get(index % cpuLists.size())));
-    }
-    hosts.put(
-        index,
-        new HostProcess(
-            cluster.startHost(fleet, name, List.of("--metrics=" + metricsAddress)),
-            dataDirectory,
-            metricsAddress));
-  }
-
-  private static String fetchMetrics(HostProcess host) {
-    try (InputStream input =
-        URI.create("http://" + host.metricsAddress() + "/metrics").toURL().openStream()) {
-      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Returns the number that follows {@code prefix} at the start of a line. */
-  private static long parseNumber(String text, String prefix) {
-    String line =
-        text.lines()
-            .filter(each -> each.startsWith(prefix))
-            .findFirst()
-            .orElseThrow(() -> new IllegalStateException("No line starts with " + prefix));
-    return (long) Double.parseDouble(line.substring(prefix.length()).trim().split(" ", -1)[0]);
+  private Address allocateAddress() {
+    Address address =
+        Address.parse(
+            machine.isDistributed()
+                ? machine.hostAddresses.get(addresses.size())
+                : cluster.allocateAddress());
+    addresses.add(address);
+    return address;
   }
 }

@@ -1,145 +1,192 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.rig.cluster.Tasks;
-import app.dunhollow.db.rig.fleetbench.Measurements.Timing;
+import app.dunhollow.db.rig.fleetbench.device.DeviceShard;
+import app.dunhollow.db.rig.fleetbench.device.Histogram;
+import app.dunhollow.db.rig.fleetbench.device.Load;
+import app.dunhollow.db.rig.fleetbench.device.OperationKind;
+import app.dunhollow.db.rig.fleetbench.device.OperationLog;
+import app.dunhollow.db.rig.fleetbench.device.PopulationOptions;
+import app.dunhollow.db.rig.fleetbench.socket.LinkConditions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Random;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** This machine's share of the groups and of the load; on a host's machine, none. Thread-safe. */
 final class LoadGenerator implements AutoCloseable {
-  private record Load(String name, int rate, OpenLoop.Operation operation) {}
+  /** The sessions that all generators together start at once during the setup, for each host. */
+  private static final int SETUP_CONCURRENCY_PER_HOST = 48;
+
+  final LinkConditions conditions;
 
   private final MachineOptions machine;
-  private final FleetCredential credential;
-  private final long seed;
-  private final Population population;
-  private final List<String> failures = Collections.synchronizedList(new ArrayList<>());
-  private volatile @Nullable SampleGroup sampleGroup;
+  private final PopulationOptions options;
+  private final List<DeviceShard> shards = new ArrayList<>();
+  private final Map<String, Integer> failureCounts = new ConcurrentHashMap<>();
+  private volatile @Nullable FullDevices fullDevices;
 
-  LoadGenerator(MachineOptions machine, PopulationOptions options, FleetCredential credential) {
+  LoadGenerator(MachineOptions machine, PopulationOptions options, int hostCount) {
     this.machine = machine;
-    this.credential = credential;
-    seed = options.seed + machine.machineIndex;
-    population = new Population(credential, options, seed);
+    this.options = options;
+    conditions = new LinkConditions(options.delayMillis);
+    int concurrency = Math.max(1, SETUP_CONCURRENCY_PER_HOST * hostCount / countAllShards());
+    while (machine.runsLoad() && shards.size() < machine.threadCount) {
+      long seed = new SplittableRandom(options.seed).split().nextLong() + getPart(shards.size());
+      shards.add(
+          new DeviceShard(
+              options,
+              conditions,
+              new SplittableRandom(seed).nextLong(),
+              concurrency,
+              this::recordFailure));
+    }
   }
 
-  long getFoundedBytesPerGroup() {
-    return population.getFoundedBytesPerGroup();
-  }
-
-  /** Founds {@code groupCount} groups, and in {@code directory} the group of the full devices. */
-  void foundGroups(int groupCount, Path directory) {
-    CompletableFuture<Void> sampleFounded =
+  /** Founds the groups, with those of the full devices in {@code directory} if there are joins. */
+  void foundGroups(FleetCredential credential, List<Phase> phases, Path directory) {
+    CompletableFuture<Void> founded =
         Tasks.runAsync(
             () -> {
-              if (machine.runsLoad()) {
-                sampleGroup = new SampleGroup(directory, credential, seed);
+              if (machine.runsLoad() && phases.stream().anyMatch(LoadGenerator::hasJoins)) {
+                fullDevices =
+                    new FullDevices(directory, credential, options.seed, this::recordFailure);
               }
             });
-    int unfoundedCount = population.foundGroups(groupCount);
-    if (unfoundedCount > 0) {
-      throw new IllegalStateException(
-          unfoundedCount + " groups were not founded within " + Population.TIMEOUT_SECONDS + " s");
+    callShards(
+        (shard, part) ->
+            shard.foundGroups(credential, (options.groupCount + part) / countAllShards()));
+    Futures.awaitResult(founded);
+  }
+
+  void connectDevices(Phase firstPhase) {
+    callShards((shard, part) -> shard.connectDevices(getShare(firstPhase, part).onlineCount()));
+  }
+
+  /** Returns after the last phase, with the timings of the full devices. */
+  Map<OperationKind, NavigableMap<Integer, Histogram>> runPhases(
+      List<Phase> phases, long startNanos) {
+    callShards((shard, part) -> shard.resetTimings(startNanos));
+    OperationLog fullJoins = new OperationLog(startNanos);
+    List<CompletableFuture<Void>> pendingJoins = new ArrayList<>();
+    long phaseNanos = startNanos;
+    for (Phase phase : phases) {
+      long beginNanos = phaseNanos;
+      long endNanos = beginNanos + TimeUnit.SECONDS.toNanos(phase.seconds());
+      Tasks.sleepUntil(beginNanos);
+      callShards((shard, part) -> shard.startLoad(getShare(phase, part), beginNanos, endNanos));
+      FullDevices devices = fullDevices;
+      for (int second = 0;
+          devices != null && hasJoins(phase) && second < phase.seconds();
+          second++) {
+        long nanos = beginNanos + TimeUnit.SECONDS.toNanos(second);
+        Tasks.sleepUntil(nanos);
+        pendingJoins.add(
+            Tasks.runAsync(
+                () -> devices.joinGroup(fullJoins, nanos, phase.load().timeoutMillis())));
+      }
+      phaseNanos = endNanos;
     }
-    sampleFounded.join();
+    Tasks.sleepUntil(phaseNanos);
+    Tasks.awaitAll(pendingJoins);
+    return fullJoins.getHistograms();
   }
 
-  void connectDevices(Phase phase) {
-    recordFailures(
-        population.setOnlineCount(machine.computeShare(phase.onlineCount())),
-        "devices did not connect");
-  }
-
-  /** Returns the timings by the name of the operation, once all operations have ended. */
-  Map<String, List<Timing>> runLoad(Phase phase, long startNanos) {
-    List<Load> loads = listLoads(phase).stream().filter(load -> load.rate() > 0).toList();
-    List<List<OpenLoop.Sample>> samples =
-        Tasks.mapInParallel(
-            loads.size(),
-            index ->
-                new OpenLoop(startNanos, loads.get(index).rate(), phase.seconds())
-                    .runOperations(
-                        new Random(Objects.hash(seed, loads.get(index).name())),
-                        population::selectScheduler,
-                        loads.get(index).operation()));
-    Map<String, List<Timing>> timings = new LinkedHashMap<>();
-    for (int index = 0; index < loads.size(); index++) {
-      timings.put(
-          loads.get(index).name(),
-          samples.get(index).stream()
-              .map(sample -> sample.toTiming(startNanos, group -> isAffected(group, phase.event())))
-              .toList());
+  /** Waits for the pending operations, disconnects all devices, and adds their timings. */
+  void stopLoad(Map<OperationKind, NavigableMap<Integer, Histogram>> histograms) {
+    while (callShards((shard, part) -> shard.hasPendingOperations()).contains(true)) {
+      Tasks.sleep(Duration.ofMillis(100));
     }
-    return timings;
+    callShards((shard, part) -> shard.stopLoad())
+        .forEach(log -> OperationLog.mergeHistograms(log.getHistograms(), histograms));
   }
 
-  void joinClassroom() {
-    try {
-      population.joinClassroom();
-    } catch (RuntimeException e) {
-      failures.add("A join of the classroom failed: " + e);
+  void startConvergenceCheck(long startNanos) {
+    callShards((shard, part) -> shard.startConvergenceCheck(startNanos));
+  }
+
+  CompletableFuture<DeviceShard.Sample> takeSample() {
+    CompletableFuture<DeviceShard.Sample> sum =
+        CompletableFuture.completedFuture(DeviceShard.Sample.ZERO);
+    for (DeviceShard shard : shards) {
+      sum = sum.thenCombine(shard.takeSample(), DeviceShard.Sample::addSample);
     }
+    return sum;
   }
 
-  /**
-   * Checks that no replicated write is lost. Returns the number of {@link WriteCheck#LATE} groups.
-   */
-  int checkWrites() {
-    Map<WriteCheck, Integer> groupCounts = population.checkWrites();
-    recordFailures(
-        groupCounts.getOrDefault(WriteCheck.MISSING, 0), "groups lack a replicated write");
-    recordFailures(
-        groupCounts.getOrDefault(WriteCheck.JOIN_FAILED, 0), "joins of the final check failed");
-    return groupCounts.getOrDefault(WriteCheck.LATE, 0);
+  /** Returns the replicated writes of each group, and its owners by {@code list}. */
+  List<WriteCheck.ExpectedGroup> listExpectedGroups(HostList list) {
+    List<WriteCheck.ExpectedGroup> groups = new ArrayList<>();
+    for (Map<GroupId, Map<ChainId, Long>> shardGroups :
+        callShards((shard, part) -> shard.listReplicatedSequences())) {
+      shardGroups.forEach(
+          (groupId, chains) -> {
+            Map<String, Long> sequences = new HashMap<>();
+            chains.forEach((chain, number) -> sequences.put(WriteCheck.formatChain(chain), number));
+            List<String> owners =
+                list.selectHostIds(groupId).stream()
+                    .map(host -> requireNonNull(list.findHost(host)).stableId())
+                    .toList();
+            groups.add(new WriteCheck.ExpectedGroup(groupId.toString(), owners, sequences));
+          });
+    }
+    return groups;
   }
 
-  /** Returns the failures that belong to no timed operation. */
-  List<String> getFailures() {
-    return List.copyOf(failures);
+  /** Returns the wrong answers and exceptions, each with its count. */
+  List<String> listFailures() {
+    return failureCounts.entrySet().stream()
+        .map(failure -> failure.getValue() + " times: " + failure.getKey())
+        .toList();
   }
 
   @Override
   public void close() {
-    population.close();
+    shards.forEach(DeviceShard::close);
   }
 
-  private List<Load> listLoads(Phase phase) {
-    return List.of(
-        new Load(
-            "join",
-            machine.computeShare(phase.joinRate()),
-            sample -> population.joinGroup(sample, phase.deadlineMillis())),
-        new Load(
-            "full join",
-            machine.computeShare(Math.min(1, phase.joinRate())),
-            sample -> Objects.requireNonNull(sampleGroup).joinGroup(() -> sample.stopClock(null))),
-        new Load(
-            "reconnect",
-            machine.computeShare(phase.reconnectRate()),
-            sample -> population.reconnectDevice(sample, phase.deadlineMillis())),
-        new Load("commit", machine.computeShare(phase.commitRate()), population::commitWrite));
+  private static boolean hasJoins(Phase phase) {
+    return phase.load().joinRate() + phase.load().classroomJoinRate() > 0;
   }
 
-  private boolean isAffected(LoadGroup group, Phase.Event event) {
-    return switch (event) {
-      case CLASSROOM -> population.isClassroom(group);
-      case KILL, PAUSE, RESTART, ERASE -> group.servedByFirstHost();
-      default -> false;
-    };
+  private int countAllShards() {
+    return machine.generatorCount * machine.threadCount;
   }
 
-  private void recordFailures(long failureCount, String description) {
-    if (failureCount > 0) {
-      failures.add(failureCount + " " + description);
-    }
+  /** Returns the index of a local shard among those of all machines. */
+  private int getPart(int shardIndex) {
+    return machine.getGeneratorIndex() * machine.threadCount + shardIndex;
+  }
+
+  private Load getShare(Phase phase, int part) {
+    return phase.load().computeShare(part, countAllShards());
+  }
+
+  private <T> List<T> callShards(BiFunction<DeviceShard, Integer, CompletableFuture<T>> call) {
+    return Tasks.awaitAll(
+        IntStream.range(0, shards.size())
+            .mapToObj(index -> call.apply(shards.get(index), getPart(index)))
+            .toList());
+  }
+
+  private void recordFailure(String description) {
+    failureCounts.merge(description, 1, Integer::sum);
   }
 }

@@ -28,9 +28,10 @@ final class MachineOptions {
   @Option(names = "--generators", description = "Machines that share the groups and the load.")
   int generatorCount = 1;
 
-  @Option(
-      names = "--machine-index",
-      description = "From 0: the hosts, the generators, and last a machine for event=classroom.")
+  @Option(names = "--threads", description = "Threads of load devices on each of those machines.")
+  int threadCount = 4;
+
+  @Option(names = "--machine-index", description = "From 0: the hosts, and then the generators.")
   int machineIndex;
 
   @Option(
@@ -57,22 +58,16 @@ final class MachineOptions {
     return getGeneratorIndex() >= 0 && getGeneratorIndex() < generatorCount;
   }
 
-  boolean runsClassroom() {
-    return !isDistributed() || getGeneratorIndex() == generatorCount;
-  }
-
   /** Returns a negative number on a host's machine. */
   int getGeneratorIndex() {
     return machineIndex - hostAddresses.size();
   }
 
-  /** Returns this generator's part of {@code totalCount}. The parts add up to it. */
-  int computeShare(int totalCount) {
-    return runsLoad() ? (totalCount + getGeneratorIndex()) / generatorCount : 0;
-  }
-
-  /** Returns {@code --start-at} as a value of {@link System#nanoTime}. It must be in the future. */
+  /** Returns the start of the first phase as a value of {@link System#nanoTime}. */
   long computeStartNanos() {
+    if (!isDistributed()) {
+      return System.nanoTime();
+    }
     long remainingMillis =
         TimeUnit.SECONDS.toMillis(startEpochSeconds) - System.currentTimeMillis();
     if (remainingMillis < 0) {
@@ -82,16 +77,21 @@ final class MachineOptions {
     return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
   }
 
-  Measurements.Origin describeOrigin(List<Phase> phases) {
-    boolean hasClassroomMachine =
-        isDistributed() && Phase.countEvents(phases, Phase.Event.CLASSROOM) > 0;
+  Measurements.Origin describeOrigin() {
     return new Measurements.Origin(
-        startEpochSeconds,
-        machineIndex,
-        hostAddresses.size() + generatorCount + (hasClassroomMachine ? 1 : 0));
+        startEpochSeconds, machineIndex, hostAddresses.size() + generatorCount);
   }
 
+  /** {@code hostCount} includes the hosts that events add. */
   void checkRanges(int hostCount, int groupCount, List<Phase> phases) {
+    requireAtLeast("--generators", generatorCount, 1);
+    requireAtLeast("--threads", threadCount, 1);
+    requireAtLeast("--groups", groupCount, generatorCount * threadCount);
+    for (Phase phase : phases) {
+      if (phase.load().commitRate() > 0) {
+        requireAtLeast("online", phase.load().onlineCount(), generatorCount * threadCount);
+      }
+    }
     if (!isDistributed()) {
       if (generatorCount != 1 || machineIndex != 0 || startEpochSeconds != 0) {
         throw new InvalidRequestException(
@@ -99,20 +99,12 @@ final class MachineOptions {
       }
       return;
     }
-    requireAtLeast("--generators", generatorCount, 1);
-    requireAtLeast("--groups", groupCount, generatorCount);
-    requireAtLeast(
-        "The number of --host-addresses",
-        hostAddresses.size(),
-        hostCount + Phase.countEvents(phases, Phase.Event.ADD));
-    int machineCount = describeOrigin(phases).machineCount();
+    requireAtLeast("The number of --host-addresses", hostAddresses.size(), hostCount);
+    int machineCount = describeOrigin().machineCount();
     if (machineIndex < 0 || machineIndex >= machineCount) {
       throw new InvalidRequestException(
           "--machine-index is " + machineIndex + ", expected 0 to " + (machineCount - 1));
     }
-    phases.stream()
-        .filter(phase -> phase.commitRate() > 0)
-        .forEach(phase -> requireAtLeast("online", phase.onlineCount(), generatorCount));
     if (measurementsFile == null) {
       throw new InvalidRequestException("--host-addresses requires --measurements");
     }

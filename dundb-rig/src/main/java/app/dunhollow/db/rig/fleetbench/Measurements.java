@@ -1,7 +1,9 @@
 package app.dunhollow.db.rig.fleetbench;
 
 import app.dunhollow.db.error.InvalidRequestException;
-import com.fasterxml.jackson.annotation.JsonFormat;
+import app.dunhollow.db.rig.fleetbench.device.DeviceShard;
+import app.dunhollow.db.rig.fleetbench.device.Histogram;
+import app.dunhollow.db.rig.fleetbench.device.OperationKind;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,64 +12,58 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What one machine has measured. It keeps every timing, because percentiles cannot be merged.
+ * What one machine has measured in a fleet benchmark. Seconds count from the first phase.
  *
- * @param foundedBytesPerGroup the size of a group's entries after the setup, or 0 without groups
- * @param lateGroupCount see {@link WriteCheck#LATE}
+ * @param notes the outcomes of the events
+ * @param usage one element for each second of the phases
+ * @param hostStates the local hosts at the end of each phase
+ * @param disks the sequences on the local hosts' disks, by host, group and chain
+ * @param quiet whether the fleet had no work left before those disks were read
  */
 record Measurements(
     Origin origin,
-    double setupSeconds,
-    long foundedBytesPerGroup,
-    List<PhaseMeasurements> phases,
-    int lateGroupCount,
+    List<Phase> phases,
+    List<String> notes,
+    Map<OperationKind, NavigableMap<Integer, Histogram>> histograms,
+    List<Usage> usage,
+    List<HostState> hostStates,
+    List<WriteCheck.ExpectedGroup> expectedGroups,
+    boolean quiet,
+    Map<String, Map<String, Map<String, Long>>> disks,
     List<String> failures) {
-  /** Identifies the run and the machine. */
+  /** Identifies the run, and this machine in it. */
   record Origin(long startEpochSeconds, int machineIndex, int machineCount) {}
 
   /**
-   * One phase. Times count from its scheduled start.
+   * One second of one machine.
    *
-   * @param timings by the name of the operation
-   * @param event null unless this machine caused the event
+   * @param hostCores by the host's index
+   * @param udpDropCount the datagrams that the machine has dropped, because a socket's buffer was
+   *     full
+   * @param devices the load devices' traffic in this second
    */
-  record PhaseMeasurements(
-      Phase phase,
-      Map<String, List<Timing>> timings,
-      List<HostUsage> hosts,
+  record Usage(
+      Map<Integer, Double> hostCores,
       double generatorCores,
-      @Nullable Interval event) {}
+      double busyCores,
+      double stolenCores,
+      long udpDropCount,
+      DeviceShard.Sample devices) {}
 
-  /**
-   * One operation.
-   *
-   * @param latencyMillis infinite if the operation failed or was given up
-   * @param affected whether its group is the classroom, or has the failed host as its upstream
-   */
-  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-  record Timing(
-      long scheduledMillis, double latencyMillis, boolean affected, @Nullable String failure) {}
-
-  /**
-   * One host at the end of a phase.
-   *
-   * @param cores its CPU seconds per second of the phase
-   * @param mebibytes its proportional set size
-   */
-  record HostUsage(
-      int hostIndex, double cores, long mebibytes, long storedGroupCount, long connectionCount) {}
-
-  /** From the start of an event until the fleet has absorbed it. */
-  record Interval(long startMillis, long endMillis) {
-    boolean containsTime(long timeMillis) {
-      return timeMillis >= startMillis && timeMillis < endMillis;
-    }
-  }
+  /** One host at one time. */
+  record HostState(
+      int second,
+      int hostIndex,
+      long residentMebibytes,
+      long storedGroupCount,
+      long loadedGroupCount,
+      long connectionCount,
+      long pendingRepairCount) {}
 
   static Measurements readFile(Path file) {
     try (InputStream input = Files.newInputStream(file)) {

@@ -1,75 +1,37 @@
 package app.dunhollow.db.rig.fleetbench;
 
-import java.util.HashMap;
+import app.dunhollow.db.rig.fleetbench.device.Load;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
 
 /**
- * A period of constant load. Rates are per second and for the whole fleet.
+ * A period of constant load on the whole fleet.
  *
- * @param onlineCount the devices that stay connected during this phase, and make its commits
- * @param deadlineMillis if not 0, a device gives up a join or reconnect this long after its
- *     scheduled start, which is then no failure
- * @param event what happens after a fifth of the phase
+ * @param text the option's value
+ * @param allowsUnfinished whether unfinished operations are expected, and so are no failure
  */
-record Phase(
-    int seconds,
-    int joinRate,
-    int reconnectRate,
-    int commitRate,
-    int onlineCount,
-    int deadlineMillis,
-    Event event) {
-  /** A fault affects host 0. */
-  enum Event {
-    NONE,
-    /** SIGKILL; the host restarts after the phase. */
-    KILL,
-    /** SIGSTOP; the host continues after the phase. */
-    PAUSE,
-    /** SIGKILL and an immediate restart. */
-    RESTART,
-    /** A restart with an empty disk. The event is the refill, from when the host is ready. */
-    ERASE,
-    /** 300 devices join one group at once. */
-    CLASSROOM,
-    ADD,
-    DRAIN
-  }
+record Phase(String text, int seconds, Load load, boolean allowsUnfinished) {
+  static final int DEFAULT_TIMEOUT_MILLIS = 20_000;
 
-  /** Parses {@code NAME=VALUE} pairs that are separated by commas. */
   static Phase parse(String text) {
-    Map<String, String> values = new HashMap<>();
-    for (String pair : text.split(",", -1)) {
-      String[] parts = pair.split("=", 2);
-      values.put(parts[0], parts.length == 2 ? parts[1] : "");
-    }
-    String event = Objects.requireNonNullElse(values.remove("event"), "none");
-    Phase phase =
-        new Phase(
-            removeNumber(values, "seconds"),
-            removeNumber(values, "joins"),
-            removeNumber(values, "reconnects"),
-            removeNumber(values, "commits"),
-            removeNumber(values, "online"),
-            removeNumber(values, "deadline-ms"),
-            Event.valueOf(event.toUpperCase(Locale.ROOT)));
-    if (!values.isEmpty()) {
-      throw new IllegalArgumentException("Unknown names " + values.keySet());
-    }
-    if (phase.seconds == 0 || (phase.commitRate > 0 && phase.onlineCount == 0)) {
+    Settings settings = new Settings(text);
+    int seconds = settings.takeCount("seconds", 0);
+    int deadlineMillis = settings.takeCount("deadline-ms", 0);
+    Load load =
+        new Load(
+            settings.takeDecimal("joins", 0),
+            settings.takeDecimal("classroom-joins", 0),
+            settings.takeDecimal("reconnects", 0),
+            settings.takeDecimal("commits", 0),
+            settings.takeCount("online", 0),
+            deadlineMillis == 0 ? DEFAULT_TIMEOUT_MILLIS : deadlineMillis);
+    settings.checkAllTaken();
+    if (seconds == 0 || (load.commitRate() > 0 && load.onlineCount() == 0)) {
       throw new IllegalArgumentException("A phase requires seconds, and commits require online");
     }
-    return phase;
+    return new Phase(text, seconds, load, deadlineMillis > 0);
   }
 
-  static int countEvents(List<Phase> phases, Event event) {
-    return (int) phases.stream().filter(phase -> phase.event == event).count();
-  }
-
-  private static int removeNumber(Map<String, String> values, String name) {
-    return Integer.parseUnsignedInt(Objects.requireNonNullElse(values.remove(name), "0"));
+  static int sumSeconds(List<Phase> phases) {
+    return phases.stream().mapToInt(Phase::seconds).sum();
   }
 }

@@ -3,62 +3,71 @@ package app.dunhollow.db.rig.fleetbench;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import app.dunhollow.db.rig.fleetbench.Measurements.HostUsage;
-import app.dunhollow.db.rig.fleetbench.Measurements.Interval;
 import app.dunhollow.db.rig.fleetbench.Measurements.Origin;
-import app.dunhollow.db.rig.fleetbench.Measurements.PhaseMeasurements;
-import app.dunhollow.db.rig.fleetbench.Measurements.Timing;
+import app.dunhollow.db.rig.fleetbench.Measurements.Usage;
+import app.dunhollow.db.rig.fleetbench.device.DeviceShard;
+import app.dunhollow.db.rig.fleetbench.device.Load;
+import app.dunhollow.db.rig.fleetbench.device.OperationKind;
+import app.dunhollow.db.rig.fleetbench.device.OperationLog;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FleetReportTest {
-  private static final Phase PHASE = Phase.parse("seconds=10,joins=1,event=erase");
+  private static final List<Phase> PHASES = List.of(Phase.parse("seconds=2,joins=2"));
+  private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final Measurements host =
       new Measurements(
           new Origin(1, 0, 3),
-          0,
-          0,
-          List.of(
-              new PhaseMeasurements(
-                  PHASE,
-                  Map.of(),
-                  List.of(new HostUsage(0, 1, 100, 1_000, 2)),
-                  0,
-                  new Interval(2_000, 4_000))),
-          0,
+          PHASES,
+          List.of(),
+          Map.of(),
+          Collections.nCopies(2, new Usage(Map.of(0, 0.5), 0, 1, 0.25, 0, DeviceShard.Sample.ZERO)),
+          List.of(),
+          List.of(),
+          true,
+          Map.of("host-0", Map.of("group-1", Map.of("chain", 1L))),
           List.of());
 
   @Test
-  void mergesTheTimingsOfAllGeneratorsWithTheEventOfTheHost(@TempDir Path directory)
+  void mergesTheTimingsOfAllGeneratorsWithTheUsageAndTheDiskOfTheHost(@TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("measurements");
-    createGenerator(
-            2,
-            new Timing(3_000, 30, false, null),
-            new Timing(5_000, Double.POSITIVE_INFINITY, false, "timeout"),
-            new Timing(9_990, 20, false, null))
-        .writeFile(file);
+    createGenerator(2, 30, 25_000).writeFile(file);
 
     FleetReport report =
         FleetReport.mergeMeasurements(
-            List.of(
-                Measurements.readFile(file),
-                host,
-                createGenerator(
-                    1, new Timing(1_999, 70, false, null), new Timing(2_500, 900, true, null))));
+            List.of(Measurements.readFile(file), host, createGenerator(1, 70, 900)), 0);
 
-    FleetReport.OperationResult joins = report.phases().get(0).operations().get(0);
-    assertThat(joins.throughput()).isEqualTo(0.3);
-    assertThat(joins.latencyMillis().p50()).isEqualTo(70);
-    assertThat(joins.latencyMillis().p99()).isInfinite();
-    assertThat(joins.otherGroupsLatencyMillis().max()).isEqualTo(30);
-    assertThat(report.phases().get(0).refillMegabytesPerSecond()).isEqualTo(20);
-    assertThat(report.failures()).containsExactly("1 joins in phase 1: timeout");
+    IntervalResult interval = report.intervals().get(0);
+    assertThat(interval.operations().get(0).p50Millis()).isBetween(70.0, 72.1);
+    assertThat(interval.operations().get(0).p99Millis()).isInfinite();
+    assertThat(interval.stolenCores()).isEqualTo(0.25);
+    assertThat(interval.formatLines())
+        .contains(
+            "  per join: hosts 250000.0 us, generator 100000.0 us; packets 14.00 up, 30.00 down");
+    assertThat(report.failures())
+        .containsExactly(
+            "LOST: no disk has a replicated write of group-2 of [host-0]: chain at sequence 1",
+            "1 unfinished in 0-2 s: join");
+  }
+
+  @Test
+  void splitsAPhaseIntoIntervals() {
+    FleetReport report =
+        FleetReport.mergeMeasurements(
+            List.of(host, createGenerator(1, 70, 900), createGenerator(2, 30, 800)), 1);
+
+    assertThat(report.intervals())
+        .extracting(interval -> Math.round(interval.operations().get(0).maxMillis() / 100))
+        .containsExactly(1L, 9L);
   }
 
   @Test
@@ -67,32 +76,48 @@ class FleetReportTest {
         List.of(
             List.of(host, createGenerator(1)),
             List.of(host, createGenerator(1), createGenerator(1)))) {
-      assertThatThrownBy(() -> FleetReport.mergeMeasurements(machines))
+      assertThatThrownBy(() -> FleetReport.mergeMeasurements(machines, 0))
           .hasMessageContaining("one file from each of the 3 machines");
     }
   }
 
   @Test
-  void onlyTheGeneratorsShareTheLoadAndTheirSharesAddUp() {
-    MachineOptions machine = new MachineOptions();
-    machine.hostAddresses = List.of("a:1");
-    machine.generatorCount = 3;
-    int[] shares = new int[5];
-    for (int index = 0; index < shares.length; index++) {
-      machine.machineIndex = index;
-      shares[index] = machine.computeShare(140);
-    }
+  void sharesOfALoadAddUp() {
+    Load load = Phase.parse("seconds=1,commits=10,online=140").load();
 
-    assertThat(shares).containsExactly(0, 46, 47, 47, 0);
+    assertThat(IntStream.range(0, 3).map(index -> load.computeShare(index, 3).onlineCount()))
+        .containsExactly(46, 47, 47);
   }
 
-  private static Measurements createGenerator(int machineIndex, Timing... joins) {
+  @Test
+  void refusesMalformedPhasesAndEvents() {
+    assertThatThrownBy(() -> Phase.parse("seconds=1,joins=-1")).hasMessageContaining("joins is");
+    assertThatThrownBy(() -> Phase.parse("seconds=1,event=kill")).hasMessageContaining("[event]");
+    assertThatThrownBy(() -> Event.parse("kind=slow,at=1")).hasMessageContaining("requires cores");
+    assertThatThrownBy(() -> Event.parse("kind=kill,hosts=0-2")).hasMessageContaining("0+3+6");
+  }
+
+  /** The generator has one join in each second, with these latencies. */
+  private static Measurements createGenerator(int machineIndex, long... latencyMillis) {
+    OperationLog log = new OperationLog(0);
+    for (int second = 0; second < latencyMillis.length; second++) {
+      long startNanos = TimeUnit.SECONDS.toNanos(second);
+      log.startOperation(OperationKind.JOIN, startNanos, Phase.DEFAULT_TIMEOUT_MILLIS)
+          .finish(startNanos + latencyMillis[second] * NANOS_PER_MILLI);
+    }
     return new Measurements(
         new Origin(1, machineIndex, 3),
-        1,
-        40_000,
-        List.of(new PhaseMeasurements(PHASE, Map.of("join", List.of(joins)), List.of(), 1, null)),
-        0,
+        PHASES,
+        List.of(),
+        log.getHistograms(),
+        Collections.nCopies(
+            2, new Usage(Map.of(), 0.1, 1, 0, 0, new DeviceShard.Sample(14, 0, 30, 0, 0, 1))),
+        List.of(),
+        List.of(
+            new WriteCheck.ExpectedGroup(
+                "group-" + machineIndex, List.of("host-0"), Map.of("chain", 1L))),
+        true,
+        Map.of(),
         List.of());
   }
 }

@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** An always-on replica of many groups, on real sockets and disks. It holds no content key. */
 public final class Host implements MeterBinder, AutoCloseable {
-  private static final int DATA_FORMAT_VERSION = 1;
+  static final int DATA_FORMAT_VERSION = 1;
 
   /** A commit blocks its worker until the fsync, so this is also the largest fsync batch. */
   private static final int WORKER_COUNT = 64;
