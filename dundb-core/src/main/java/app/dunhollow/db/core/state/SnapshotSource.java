@@ -17,6 +17,20 @@ public interface SnapshotSource extends AutoCloseable {
   ByteString writeChunks(Consumer<ByteString> sink);
 
   /**
+   * Like {@link #writeChunks}, in the format of feature level 2. It takes each chunk from the base
+   * of {@code draft} that holds exactly the rows of its ranges, and that is stored or can be
+   * reproduced.
+   */
+  default ByteString writeReusableChunks(SnapshotDraft draft) {
+    return writeChunks(draft::addChunk);
+  }
+
+  /**
+   * Stores each chunk of {@code base} that this state's rows yield, so that it needs no download.
+   */
+  default void reproduceChunks(SnapshotBase base) {}
+
+  /**
    * Returns a digest of the rows and versions of each visible table, by name. Devices that hold the
    * same commits have equal digests. After {@link #writeChunks} it reads no row again.
    */

@@ -8,13 +8,10 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
-import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.rig.dataset.Dataset;
 import app.dunhollow.db.rig.dataset.RowOperation;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.capture.LocalTransaction;
-import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -60,21 +57,10 @@ final class DatasetEncoder {
     DatasetEncoder encoder = new DatasetEncoder(0, authorCount, false);
     try (GroupDatabase database = encoder.openDatabase(directory.resolve("rows.db"))) {
       encoder.loadHistory(database, dataset, batchSize);
-      return encodeSnapshot(database, SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES).stream()
-          .mapToLong(ByteString::size)
-          .sum();
+      return new ChunkList().encodeNext(database.openSnapshot()).countBytes();
     } finally {
       Directories.deleteTree(directory);
     }
-  }
-
-  /** Returns the chunks, of which the first is the header. */
-  static List<ByteString> encodeSnapshot(GroupDatabase database, int chunkValueBytes) {
-    List<ByteString> chunks = new ArrayList<>();
-    try (SnapshotSource source = database.openSnapshot(chunkValueBytes)) {
-      chunks.add(0, source.writeChunks(chunks::add));
-    }
-    return chunks;
   }
 
   GroupDatabase openDatabase(Path file) {

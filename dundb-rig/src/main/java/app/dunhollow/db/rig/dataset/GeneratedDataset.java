@@ -105,6 +105,18 @@ public final class GeneratedDataset implements Dataset {
     return runHistory(operation -> {});
   }
 
+  /** Applies a further operation to {@code model}, with the history's mix of kinds. */
+  public RowOperation drawOperation(OrganizerModel model) {
+    double selector = model.getRandom().nextDouble(workload.operationsPerRow());
+    if (selector < 1 + workload.deletedPerRow() || !model.canDeleteRow()) {
+      return model.insertRow().get();
+    }
+    return (selector < 1 + 2 * workload.deletedPerRow()
+            ? model.deleteRow(workload.editPattern())
+            : model.updateRow(workload.editPattern()))
+        .get();
+  }
+
   private OrganizerModel runHistory(Consumer<Supplier<RowOperation>> visitor) {
     long extraCount = Math.round(rowCount * (workload.operationsPerRow() - 1));
     long deleteCount = Math.min(Math.round(rowCount * workload.deletedPerRow()), extraCount / 2);

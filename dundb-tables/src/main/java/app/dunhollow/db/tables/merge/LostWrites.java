@@ -7,10 +7,13 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers which values lost to a concurrent change. Snapshots carry each row's records, so that
@@ -63,6 +66,20 @@ public final class LostWrites {
   public boolean hasRowLosses(ByteString tableId) {
     return connection.queryValue("SELECT 1 FROM _dundb_row_losses WHERE table_id = ?", tableId)
         != null;
+  }
+
+  /** Visits the key of each row that has lost values or equal writes. */
+  public void forEachKeyWithHistory(ByteString tableId, Consumer<ByteString> visitor) {
+    try (RowCursor cursor =
+        connection.query(
+            "SELECT key FROM _dundb_row_losses WHERE table_id = ?1 UNION SELECT key FROM _dundb_equal_writes WHERE table_id = ?1 ORDER BY key",
+            tableId)) {
+      for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
+        if (row[0] instanceof ByteString key) {
+          visitor.accept(key);
+        }
+      }
+    }
   }
 
   /** Returns the records of a row, the most recently added first. */

@@ -143,9 +143,14 @@ public final class Merger {
 
   private void prepareForBatch(List<KeyedRow> rows) {
     if (rows.size() >= MIN_LARGE_BATCH_ROWS) {
-      hasLargeWrite = true;
-      store.prepareForLargeMerge();
+      prepareForLargeMerge();
     }
+  }
+
+  /** Speeds up the merge of many rows, until the next local write. */
+  public void prepareForLargeMerge() {
+    hasLargeWrite = true;
+    store.prepareForLargeMerge();
   }
 
   /** Merges and clears {@code rowsByKey}. */
@@ -224,6 +229,12 @@ public final class Merger {
             }
           }
         });
+  }
+
+  /** Like {@link #mergeSortedRows}, for {@code rows} in any order. */
+  public void mergeSnapshotRows(
+      ByteString tableId, List<KeyedRow> rows, SnapshotCausality causality) {
+    mergeRows(tableId, rows, index -> causality);
   }
 
   public void reportInvalidSnapshot(String reason) {

@@ -67,8 +67,10 @@ final class RowBatchMerge {
 
   /** {@code getCausality} takes the index of a row. */
   void mergeRows(List<KeyedRow> rows, IntFunction<Causality> getCausality) {
+    // A change is stored as it is only if it is a plain insert, or already the result of a merge.
     if (rows.size() >= MIN_APPENDED_ROWS
-        && rows.stream().allMatch(row -> row.state().isPlainInsert())
+        && (getCausality.apply(0) instanceof SnapshotCausality
+            || rows.stream().allMatch(row -> row.state().isPlainInsert()))
         && table.tryAppendRows(rows)) {
       rows.forEach(row -> changedRows.addRow(tableId, row.key()));
       rows.forEach(row -> addHistory(row, getCausality.apply(0)));

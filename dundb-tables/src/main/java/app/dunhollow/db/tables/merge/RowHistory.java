@@ -1,8 +1,10 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.storage.RowDigests;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -61,6 +63,25 @@ public record RowHistory(Map<String, Set<Version>> equalVersions, Map<Long, Loss
 
   public boolean isEmpty() {
     return equalVersions.isEmpty() && losses.isEmpty();
+  }
+
+  /**
+   * Returns 0 for an empty history. It omits the sealed values, which differ between devices that
+   * have recorded the same losses.
+   */
+  public long computeDigest(ByteString key) {
+    long digest =
+        equalVersions.isEmpty()
+            ? 0
+            : Hashes.computeHash(
+                    "dundb/equal-writes/1", key, EqualWrites.encodeVersions(equalVersions))
+                .asReadOnlyByteBuffer()
+                .getLong();
+    for (Map.Entry<Long, Loss> loss : losses.entrySet()) {
+      digest +=
+          RowDigests.mixNumber(RowDigests.mixNumber(0, loss.getKey()), loss.getValue().timestamp());
+    }
+    return digest;
   }
 
   /** Past the limits, it omits the last of the {@link #losses}, or their values. */

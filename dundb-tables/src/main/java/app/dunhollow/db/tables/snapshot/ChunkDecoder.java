@@ -10,21 +10,36 @@ import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.snapshot.column.ColumnReader;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
+import app.dunhollow.db.tables.storage.RowChecksums;
+import app.dunhollow.db.tables.storage.RowDigests;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Decodes and hashes the row chunks of one snapshot, from the lists of its header. Thread-safe. */
+/**
+ * Decodes and hashes the row chunks of one snapshot, from the lists of its header. Thread-safe.
+ *
+ * @param tableIds the tables that segments name by index; null unless the chunks are reusable
+ */
 record ChunkDecoder(
     Vocabulary vocabulary,
     List<MachineId> authors,
     List<String> columnIds,
-    BigInteger commitCount) {
-  /** Consecutive rows of one table, the sum of their hashes, and their histories by key. */
-  record DecodedSegment(List<KeyedRow> rows, long digest, Map<ByteString, RowHistory> histories) {}
+    BigInteger commitCount,
+    @Nullable List<ByteString> tableIds) {
+  /**
+   * Consecutive rows of one table, the sum of their hashes, and their histories by key. Only a
+   * reusable chunk gives a {@code tableId}.
+   */
+  record DecodedSegment(
+      ByteString tableId,
+      List<KeyedRow> rows,
+      long digest,
+      Map<ByteString, RowHistory> histories) {}
 
   /** Throws {@code MalformedDataException} if {@code chunk} is invalid or exceeds a limit. */
   List<DecodedSegment> decodeChunk(ByteString chunk) {
@@ -35,14 +50,20 @@ record ChunkDecoder(
     int remainingFieldCount = ChunkLimits.MAX_FIELD_COUNT;
     int segmentCount = reader.readCount(ChunkLimits.MAX_FIELD_COUNT);
     while (segments.size() < segmentCount) {
-      SegmentReader segment = new SegmentReader(reader, columnIds);
+      ByteString tableId =
+          tableIds == null ? ByteString.EMPTY : tableIds.get(reader.readCount(tableIds.size() - 1));
+      int tableHash = RowChecksums.hashBytes(tableId);
+      SegmentReader segment = new SegmentReader(reader, columnIds, tableIds != null);
       remainingFieldCount -= checkRange("Field count", segment.countFields(), remainingFieldCount);
       List<KeyedRow> rows = segment.readRows(dictionary);
       long digest = 0;
       for (KeyedRow row : rows) {
-        digest += hasher.computeHash(row, segment.getColumnIds());
+        digest +=
+            tableIds == null
+                ? hasher.computeHash(row, segment.getColumnIds())
+                : RowDigests.computeDigest(tableHash, row);
       }
-      segments.add(new DecodedSegment(rows, digest, new HashMap<>()));
+      segments.add(new DecodedSegment(tableId, rows, digest, new HashMap<>()));
     }
     BinaryReader histories =
         new BinaryReader(

@@ -2,45 +2,30 @@ package app.dunhollow.db.tables.snapshot;
 
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
-import app.dunhollow.db.tables.merge.RowHistory;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.KeyedRow;
-import app.dunhollow.db.tables.snapshot.column.ColumnReader;
 import app.dunhollow.db.tables.snapshot.column.ColumnWriter;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
 import app.dunhollow.db.tables.snapshot.format.ColumnBlock;
 import app.dunhollow.db.tables.storage.RowChecksums;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts the rows of consecutive tables into chunks, and holds only one chunk's rows in memory. */
+/** Encodes the segments of a chunk, as {@link ChunkDecoder} reads them. */
 final class ChunkWriter {
   private final ColumnWriter writer;
   private final HeaderIndexes headerIndexes;
-  private final int targetValueBytes;
-  private final Consumer<ByteString> sink;
-  private final List<Segment> segments = new ArrayList<>();
-  private @Nullable Segment openSegment;
-  private final BinaryWriter histories = new BinaryWriter();
-  private long valueBytes;
-  private long closedFieldCount;
+  private final boolean reusable;
 
-  ChunkWriter(
-      Vocabulary vocabulary,
-      HeaderIndexes headerIndexes,
-      int targetValueBytes,
-      Consumer<ByteString> sink) {
-    this.writer = new ColumnWriter(vocabulary);
+  ChunkWriter(Vocabulary vocabulary, HeaderIndexes headerIndexes, boolean reusable) {
+    writer = new ColumnWriter(vocabulary);
     this.headerIndexes = headerIndexes;
-    this.targetValueBytes = targetValueBytes;
-    this.sink = sink;
+    this.reusable = reusable;
   }
 
   /** Visits the key values, the base values and the cell values of {@code row}. */
@@ -50,61 +35,38 @@ final class ChunkWriter {
     row.state().cells().values().forEach(cell -> visitor.accept(cell.value()));
   }
 
-  /** Adds the next row of the current table; {@code columnIds} are those that it has values for. */
-  void addRow(KeyedRow row, Set<String> columnIds, RowHistory history) {
-    int keyColumnCount = row.keyValues().size();
-    if (openSegment != null && openSegment.keyColumnCount() != keyColumnCount) {
-      closeSegment();
-    }
-    if (Math.max(valueBytes, histories.getSize()) >= targetValueBytes
-        || countFieldsWithRow(keyColumnCount, columnIds) > ChunkLimits.MAX_FIELD_COUNT) {
-      flushChunk();
-    }
-    if (openSegment == null) {
-      openSegment = new Segment(keyColumnCount, new TreeSet<>(), new ArrayList<>());
-    }
-    openSegment.columnIds().addAll(columnIds);
-    if (!history.isEmpty()) {
-      histories.writeNumber(segments.size());
-      histories.writeNumber(openSegment.rows().size());
-      history.writeTo(histories);
-    }
-    openSegment.rows().add(row);
-    forEachValue(row, value -> valueBytes += ColumnReader.measureValue(value));
+  /**
+   * Encodes {@code rows}, which are in the order of their sequences and positions. The result
+   * depends only on them and on the header's indexes, so another device can reproduce it.
+   */
+  static ByteString encodeReusableChunk(List<ChunkRow> rows, HeaderIndexes headerIndexes) {
+    BinaryWriter histories = new BinaryWriter();
+    List<Segment> segments = createSegments(rows, histories);
+    return new ChunkWriter(Vocabulary.EMPTY, headerIndexes, /* reusable= */ true)
+        .encodeChunk(segments, histories);
   }
 
-  /** Ends the open segment; called at the end of each table. */
-  void closeSegment() {
-    if (openSegment != null) {
-      segments.add(openSegment);
-      closedFieldCount += openSegment.countFields();
-      openSegment = null;
-    }
+  static boolean exceedsFieldLimit(List<ChunkRow> rows) {
+    return countFields(createSegments(rows, new BinaryWriter())) > ChunkLimits.MAX_FIELD_COUNT;
   }
 
   /**
-   * Emits the buffered rows; throws {@link LimitExceededException} if a reader would refuse them.
+   * Empties {@code histories}. Throws {@link LimitExceededException} if a reader would refuse the
+   * chunk.
    */
-  void flushChunk() {
-    closeSegment();
-    if (segments.isEmpty()) {
-      return;
-    }
+  ByteString encodeChunk(List<Segment> segments, BinaryWriter histories) {
     Limits.checkLimit(
-        "Field count of a snapshot chunk", closedFieldCount, ChunkLimits.MAX_FIELD_COUNT);
+        "Field count of a snapshot chunk", countFields(segments), ChunkLimits.MAX_FIELD_COUNT);
     VersionDictionary dictionary = VersionDictionary.collectVersions(segments);
     dictionary.writeTo(writer, headerIndexes);
     writer.writeCount(segments.size());
     for (Segment segment : segments) {
-      new SegmentWriter(writer, segment).writeSegment(dictionary, headerIndexes);
+      new SegmentWriter(writer, segment, reusable).writeSegment(dictionary, headerIndexes);
     }
     Limits.checkLimit(
         "Value size of a snapshot chunk in bytes",
         writer.getValueBytes(),
         ChunkLimits.MAX_VALUE_BYTES);
-    segments.clear();
-    valueBytes = 0;
-    closedFieldCount = 0;
     Limits.checkLimit(
         "History size of a snapshot chunk in bytes",
         histories.getSize(),
@@ -121,20 +83,33 @@ final class ChunkWriter {
                     .build()
                     .toByteString());
     Limits.checkLimit("Snapshot chunk size in bytes", chunk.size(), ChunkLimits.MAX_ENCODED_BYTES);
-    sink.accept(chunk);
+    return chunk;
   }
 
-  private long countFieldsWithRow(int keyColumnCount, Set<String> columnIds) {
-    if (openSegment == null) {
-      return closedFieldCount + ChunkLimits.countRowFields(keyColumnCount, columnIds);
+  private static List<Segment> createSegments(List<ChunkRow> rows, BinaryWriter histories) {
+    List<Segment> segments = new ArrayList<>();
+    Segment segment = null;
+    for (ChunkRow row : rows) {
+      int keyColumnCount = row.row().keyValues().size();
+      if (segment == null
+          || segment.sequenceIndex() != row.sequenceIndex()
+          || segment.keyColumnCount() != keyColumnCount) {
+        segment =
+            new Segment(row.sequenceIndex(), keyColumnCount, new TreeSet<>(), new ArrayList<>());
+        segments.add(segment);
+      }
+      if (!row.history().isEmpty()) {
+        histories.writeNumber(segments.size() - 1L);
+        histories.writeNumber(segment.rows().size());
+        row.history().writeTo(histories);
+      }
+      segment.columnIds().addAll(row.columnIds());
+      segment.rows().add(row.row());
     }
-    Set<String> mergedColumnIds = openSegment.columnIds();
-    if (!mergedColumnIds.containsAll(columnIds)) {
-      mergedColumnIds = new HashSet<>(mergedColumnIds);
-      mergedColumnIds.addAll(columnIds);
-    }
-    return closedFieldCount
-        + (openSegment.rows().size() + 1)
-            * ChunkLimits.countRowFields(keyColumnCount, mergedColumnIds);
+    return segments;
+  }
+
+  private static long countFields(List<Segment> segments) {
+    return segments.stream().mapToLong(Segment::countFields).sum();
   }
 }

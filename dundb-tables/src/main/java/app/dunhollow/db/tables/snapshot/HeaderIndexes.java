@@ -14,6 +14,17 @@ final class HeaderIndexes {
 
   HeaderIndexes(HeaderBody.Builder header) {
     this.header = header;
+    for (int index = 0; index < header.getAuthorsCount(); index++) {
+      authorIndexes.putIfAbsent(new MachineId(header.getAuthors(index).getMachineId()), index);
+    }
+    for (int index = 0; index < header.getColumnIdsCount(); index++) {
+      columnIndexes.putIfAbsent(header.getColumnIds(index), index);
+    }
+  }
+
+  /** Returns a number that grows with each new index. */
+  int getSize() {
+    return header.getAuthorsCount() + header.getColumnIdsCount();
   }
 
   int assignAuthorIndex(MachineId author) {

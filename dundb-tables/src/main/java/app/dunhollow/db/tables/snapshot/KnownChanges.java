@@ -75,10 +75,10 @@ final class KnownChanges {
   }
 
   private void addChunk(SnapshotVerifier verifier, ByteString chunk) {
-    for (ChunkDecoder.DecodedSegment segment : verifier.decodeChunk(chunk)) {
-      ByteString tableId = verifier.addSegment(segment);
-      segment.rows().forEach(row -> addRow(tableId, row.key(), row.state()));
-    }
+    verifier.addChunk(
+        verifier.decodeChunk(chunk),
+        (tableId, segment) ->
+            segment.rows().forEach(row -> addRow(tableId, row.key(), row.state())));
   }
 
   private void addCommit(MachineId author, ByteString bytes) {

@@ -17,23 +17,28 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reverses {@link SegmentWriter}. It accepts only states that a merge can produce, in key order,
- * and throws {@link MalformedDataException} on other input.
+ * Reverses {@link SegmentWriter}. It accepts only states that a merge can produce, with distinct
+ * keys, and throws {@link MalformedDataException} on other input.
  */
 final class SegmentReader {
   /** A base has a version, an anchor and a floor. */
   private static final int BASE_VERSION_COUNT = 3;
 
   private final ColumnReader reader;
+  private final boolean reusable;
   private final int rowCount;
   private final int keyColumnCount;
   private final List<String> columnIds = new ArrayList<>();
 
   /** Reads the dimensions of the next segment. */
-  SegmentReader(ColumnReader reader, List<String> headerColumnIds) {
+  SegmentReader(ColumnReader reader, List<String> headerColumnIds, boolean reusable) {
+    this.reusable = reusable;
     this.reader = reader;
     rowCount = reader.readCount(ChunkLimits.MAX_FIELD_COUNT);
     keyColumnCount = reader.readCount(ChunkLimits.MAX_FIELD_COUNT);
@@ -68,15 +73,18 @@ final class SegmentReader {
     long[][] cellRanks = readRanks(columnIds.size(), highestRanks);
     Version[][] versionsByRow = readVersions(dictionary, highestRanks);
     KeyedRow[] rows = new KeyedRow[rowCount];
+    Set<ByteString> keys = new HashSet<>();
     for (int index = 0; index < rowCount; index++) {
       Base base = createBase(kindCodes[index], versionsByRow[index], baseRanks, index);
       rows[index] = createRow(keyColumns, index, new RowState(base, new HashMap<>()));
       checkData(
-          index == 0 || Bytes.ORDER.compare(rows[index - 1].key(), rows[index].key()) < 0,
-          "Keys are out of order");
+          reusable
+              ? keys.add(rows[index].key())
+              : index == 0 || Bytes.ORDER.compare(rows[index - 1].key(), rows[index].key()) < 0,
+          "Keys are repeated or out of order");
     }
     for (int index = 0; index < cellRanks.length; index++) {
-      readColumnValues(columnIds.get(index), cellRanks[index], versionsByRow, rows);
+      readColumnValues(index, cellRanks[index], versionsByRow, rows);
     }
     return Arrays.asList(rows);
   }
@@ -145,7 +153,8 @@ final class SegmentReader {
 
   /** Adds one column to the base values and the cells of {@code rows}. */
   private void readColumnValues(
-      String columnId, long[] cellRanks, Version[][] versionsByRow, KeyedRow[] rows) {
+      int columnIndex, long[] cellRanks, Version[][] versionsByRow, KeyedRow[] rows) {
+    String columnId = columnIds.get(columnIndex);
     long[] exceptionFlags = reader.readIntegers(rowCount);
     boolean[] hasBaseValue = new boolean[rowCount];
     int valueCount = 0;
@@ -155,13 +164,20 @@ final class SegmentReader {
           (rows[index].state().isVisible() && !hasCell) == (exceptionFlags[index] == 0);
       valueCount += (hasBaseValue[index] ? 1 : 0) + (hasCell ? 1 : 0);
     }
+    int code =
+        reusable
+            ? reader.readCount(IntegerPredictor.FIRST_COLUMN + columnIndex - 1)
+            : IntegerPredictor.NONE;
     Object[] values = reader.readValues(valueCount);
     int valueIndex = 0;
     for (int index = 0; index < rowCount; index++) {
       RowState state = rows[index].state();
       if (hasBaseValue[index]) {
         checkData(state.isVisible(), "Tombstone has a base value");
-        state.base().values().put(columnId, values[valueIndex++]);
+        state
+            .base()
+            .values()
+            .put(columnId, restoreValue(values[valueIndex++], code, state, state.base().version()));
       }
       if (cellRanks[index] != 0) {
         Version version = versionsByRow[index][(int) cellRanks[index]];
@@ -169,8 +185,22 @@ final class SegmentReader {
         checkData(
             !hasBaseValue[index] || !version.isAfter(state.base().floor()),
             "Cell hides a base value");
-        state.cells().put(columnId, new Cell(version, values[valueIndex++]));
+        state
+            .cells()
+            .put(
+                columnId,
+                new Cell(version, restoreValue(values[valueIndex++], code, state, version)));
       }
     }
+  }
+
+  /** Adds the prediction of the {@link IntegerPredictor} {@code code} to an integer. */
+  private @Nullable Object restoreValue(
+      @Nullable Object stored, int code, RowState state, Version version) {
+    return code != IntegerPredictor.NONE && stored instanceof Long residual
+        ? (Object)
+            IntegerPredictor.fromResidual(
+                residual, IntegerPredictor.predictValue(code, columnIds, state, version))
+        : stored;
   }
 }

@@ -20,11 +20,27 @@ import org.jspecify.annotations.Nullable;
  * refer to them by rank in that list.
  */
 final class SegmentWriter {
+  /** A smaller integer is no time, and gains too little. */
+  private static final long MIN_PREDICTED_VALUE = 1 << 24;
+
+  private static final int MAX_PREDICTOR_COUNT = 4;
+
+  /** An integer at {@code index} of a column's values. */
+  private record StoredValue(int index, RowState state, Version version, long value) {}
+
   private final ColumnWriter writer;
   private final Segment segment;
+  private final boolean reusable;
+  private final List<String> columnIds;
+
+  /** The codes of the predictors that the next column of large integers tries. */
+  private final List<Integer> predictorCodes = new ArrayList<>(List.of(IntegerPredictor.VERSION));
+
   private final Version[][] versionsByRow;
 
-  SegmentWriter(ColumnWriter writer, Segment segment) {
+  SegmentWriter(ColumnWriter writer, Segment segment, boolean reusable) {
+    this.reusable = reusable;
+    columnIds = List.copyOf(segment.columnIds());
     this.writer = writer;
     this.segment = segment;
     versionsByRow = new Version[segment.rows().size()][];
@@ -36,6 +52,9 @@ final class SegmentWriter {
   }
 
   void writeSegment(VersionDictionary dictionary, HeaderIndexes headerIndexes) {
+    if (reusable) {
+      writer.writeCount(ChunkLayout.toTableIndex(segment.sequenceIndex()));
+    }
     writer.writeCount(segment.rows().size());
     writer.writeCount(segment.keyColumnCount());
     writer.writeCount(segment.columnIds().size());
@@ -83,20 +102,70 @@ final class SegmentWriter {
   private void writeColumnValues(String columnId) {
     long[] exceptionFlags = new long[versionsByRow.length];
     List<@Nullable Object> values = new ArrayList<>();
+    List<StoredValue> integers = new ArrayList<>();
     for (int index = 0; index < versionsByRow.length; index++) {
       RowState state = getState(index);
       Cell cell = state.cells().get(columnId);
       boolean hasBaseValue = state.base().values().containsKey(columnId);
       exceptionFlags[index] = hasBaseValue == (state.isVisible() && cell == null) ? 0 : 1;
       if (hasBaseValue) {
-        values.add(state.base().values().get(columnId));
+        addValue(
+            values, integers, state, state.base().version(), state.base().values().get(columnId));
       }
       if (cell != null) {
-        values.add(cell.value());
+        addValue(values, integers, state, cell.version(), cell.value());
       }
     }
     writer.writeIntegers(exceptionFlags);
+    if (reusable) {
+      int code = selectPredictor(columnId, integers);
+      writer.writeCount(code);
+      if (code != IntegerPredictor.NONE) {
+        integers.forEach(integer -> values.set(integer.index(), computeResidual(code, integer)));
+      }
+    }
     writer.writeValues(values);
+  }
+
+  private static void addValue(
+      List<@Nullable Object> values,
+      List<StoredValue> integers,
+      RowState state,
+      Version version,
+      @Nullable Object value) {
+    if (value instanceof Long number) {
+      integers.add(new StoredValue(values.size(), state, version, number));
+    }
+    values.add(value);
+  }
+
+  /** Returns the code of the {@link IntegerPredictor} that makes {@code integers} shortest. */
+  private int selectPredictor(String columnId, List<StoredValue> integers) {
+    int bestCode = IntegerPredictor.NONE;
+    if (integers.stream().anyMatch(integer -> integer.value() > MIN_PREDICTED_VALUE)) {
+      long bestBitCount =
+          ColumnWriter.measureIntegers(integers.stream().mapToLong(StoredValue::value).toArray());
+      for (int code : predictorCodes) {
+        long bitCount =
+            ColumnWriter.measureIntegers(
+                integers.stream().mapToLong(integer -> computeResidual(code, integer)).toArray());
+        if (bitCount < bestBitCount) {
+          bestBitCount = bitCount;
+          bestCode = code;
+        }
+      }
+      if (predictorCodes.size() == MAX_PREDICTOR_COUNT) {
+        predictorCodes.remove(1);
+      }
+      predictorCodes.add(IntegerPredictor.FIRST_COLUMN + columnIds.indexOf(columnId));
+    }
+    return bestCode;
+  }
+
+  private long computeResidual(int code, StoredValue integer) {
+    return IntegerPredictor.toResidual(
+        integer.value(),
+        IntegerPredictor.predictValue(code, columnIds, integer.state(), integer.version()));
   }
 
   private void writeRowIntegers(IntToLongFunction getRowInteger) {

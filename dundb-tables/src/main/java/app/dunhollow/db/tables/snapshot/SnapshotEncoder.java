@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.SnapshotBase;
+import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.LostWrites;
@@ -23,7 +25,6 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -39,6 +40,12 @@ public final class SnapshotEncoder implements SnapshotSource {
    * installing the last chunk is the only work that the download cannot overlap.
    */
   public static final int DEFAULT_CHUNK_VALUE_BYTES = 192 * 1024;
+
+  /**
+   * A reusable chunk is smaller, because an edit replaces it as a whole: about 300 typical rows, or
+   * 11 KB. See journal/snapshot-partitions.md.
+   */
+  private static final int REUSABLE_CHUNK_DIVISOR = 5;
 
   private final GroupId groupId;
   private final ReaderPool.PinnedReader reader;
@@ -72,7 +79,7 @@ public final class SnapshotEncoder implements SnapshotSource {
     HeaderBody.Builder header =
         HeaderBody.newBuilder().setVocabulary(Bytes.wrap(vocabulary.toByteArray()));
     HeaderIndexes indexes = new HeaderIndexes(header);
-    ChunkWriter chunks = new ChunkWriter(vocabulary, indexes, chunkValueBytes, sink);
+    KeyRangePacker chunks = new KeyRangePacker(vocabulary, indexes, chunkValueBytes, sink);
     LostWrites lostWrites = new LostWrites(reader.connection());
     EqualWrites equalWrites = new EqualWrites(reader.connection());
     for (ByteString tableId : tableIds) {
@@ -92,12 +99,24 @@ public final class SnapshotEncoder implements SnapshotSource {
     }
     scan.finish();
     chunks.flushChunk();
-    header.setCatalog(SnapshotHeader.encodeCatalog(store.getCatalog().getChanges(), indexes));
-    lostWrites
-        .readAll()
-        .forEach((id, timestamp) -> header.addLossIds(id).addLossTimestamps(timestamp));
-    Optional.ofNullable(store.readGroupName()).ifPresent(header::setGroupName);
-    return SnapshotHeader.encodeHeader(header.build(), store.getCatalog().getChanges(), indexes);
+    return SnapshotHeader.encodeHeader(store, header, indexes, /* reusable= */ false);
+  }
+
+  @Override
+  public ByteString writeReusableChunks(SnapshotDraft draft) {
+    return createIncrementalEncoder(draft.getBase()).writeChunks(draft);
+  }
+
+  @Override
+  public void reproduceChunks(SnapshotBase base) {
+    createIncrementalEncoder(base).reproduceChunks();
+  }
+
+  private IncrementalEncoder createIncrementalEncoder(SnapshotBase base) {
+    return new IncrementalEncoder(
+        new TableStore(groupId, reader.connection()),
+        base,
+        chunkValueBytes / REUSABLE_CHUNK_DIVISOR + 1);
   }
 
   @Override

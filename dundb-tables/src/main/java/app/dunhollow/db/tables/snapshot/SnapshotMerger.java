@@ -28,8 +28,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a snapshot into the tables one chunk at a time, and checks each table against its
- * manifest.
+ * Merges a snapshot into the tables one chunk at a time, and checks the rows against the digests of
+ * its header.
  *
  * <p>The progress is stored in the same transaction as the rows. So also after a restart, {@link
  * #finish} succeeds only if every row of every table was merged. An invalid chunk is reported, and
@@ -107,9 +107,12 @@ public final class SnapshotMerger implements SnapshotInstaller {
     markUncommitted.run();
     try {
       checkData(chunkIndex == progress.getChunkIndex() + 1, "The previous chunk is missing");
-      segments.forEach(this::mergeSegment);
-      store.writeProperty(
-          progressProperty, progress.setChunkIndex(chunkIndex).build().toByteString());
+      if (chunkIndex > 1) {
+        // A single chunk can have too few rows to show that the merge is large.
+        merger.prepareForLargeMerge();
+      }
+      requireNonNull(verifier).addChunk(segments, this::mergeSegment);
+      store.writeProperty(progressProperty, progress.build().toByteString());
     } catch (MalformedDataException e) {
       reportInvalid(chunkIndex, e);
     }
@@ -165,9 +168,13 @@ public final class SnapshotMerger implements SnapshotInstaller {
     }
   }
 
-  private void mergeSegment(DecodedSegment segment) {
+  private void mergeSegment(ByteString tableId, DecodedSegment segment) {
     causality.setHistories(segment.histories());
-    merger.mergeSortedRows(requireNonNull(verifier).addSegment(segment), segment.rows(), causality);
+    if (requireNonNull(verifier).hasKeyOrder()) {
+      merger.mergeSortedRows(tableId, segment.rows(), causality);
+    } else {
+      merger.mergeSnapshotRows(tableId, segment.rows(), causality);
+    }
   }
 
   private void reportInvalid(int chunkIndex, Exception cause) {

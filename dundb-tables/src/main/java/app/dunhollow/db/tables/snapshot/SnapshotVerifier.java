@@ -6,29 +6,34 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.MalformedDataException;
-import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.snapshot.ChunkDecoder.DecodedSegment;
 import app.dunhollow.db.tables.snapshot.column.Vocabulary;
-import app.dunhollow.db.tables.snapshot.format.Author;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.InstallProgress;
 import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes one snapshot and checks each table against its manifest, without changing any table.
- * Invalid input causes a {@link MalformedDataException} or an {@link InvalidSqlException}.
+ * Decodes one snapshot and checks its rows against the digests of its header, without changing any
+ * table. Invalid input causes a {@link MalformedDataException} or an {@link InvalidSqlException}.
  */
 public final class SnapshotVerifier {
   private final HeaderBody header;
   private final List<SchemaChange> schemaChanges;
   private final ChunkDecoder decoder;
+
+  /** Null unless the chunks are reusable. */
+  private final @Nullable ChunkLayout layout;
+
   private final InstallProgress.Builder progress;
 
   /** Checks {@code headerChunk}. Continues from {@code progress}, which it updates. */
@@ -40,22 +45,27 @@ public final class SnapshotVerifier {
     this.progress = progress;
     header = SnapshotHeader.decodeHeader(headerChunk);
     Vocabulary vocabulary = Vocabulary.parse(header.getVocabulary().toByteArray());
-    List<MachineId> authors = new ArrayList<>();
-    for (Author author : header.getAuthorsList()) {
-      checkData(author.getMachineId().size() == MachineId.LENGTH, "Author id has a wrong length");
-      authors.add(new MachineId(author.getMachineId()));
-    }
-    for (TableManifest manifest : header.getTablesList()) {
-      checkData(
-          manifest.getGenesis().size() == CatalogTable.ID_LENGTH, "Genesis has a wrong length");
-    }
+    List<MachineId> authors = SnapshotHeader.decodeAuthors(header);
+    layout = SnapshotHeader.hasReusableChunks(headerChunk) ? new ChunkLayout(header) : null;
     schemaChanges = SnapshotHeader.decodeCatalog(headerChunk, header, authors);
     schemaChanges.forEach(change -> change.version().checkCommitCount(commitCount));
     schemaChanges.forEach(store::checkChange);
     SnapshotCausality.checkLosses(header.getLossIdsList(), header.getLossTimestampsList());
 
-    decoder = new ChunkDecoder(vocabulary, authors, header.getColumnIdsList(), commitCount);
-    verifyCompleteTables();
+    decoder =
+        new ChunkDecoder(
+            vocabulary,
+            authors,
+            header.getColumnIdsList(),
+            commitCount,
+            layout == null
+                ? null
+                : header.getTablesList().stream()
+                    .map(TableManifest::getGenesis)
+                    .collect(Collectors.toList()));
+    if (layout == null) {
+      verifyCompleteTables();
+    }
   }
 
   /** Returns whether {@link SnapshotMerger} would accept {@code chunks}, header first. */
@@ -64,7 +74,8 @@ public final class SnapshotVerifier {
     try {
       SnapshotVerifier verifier =
           new SnapshotVerifier(store, chunks.next(), commitCount, InstallProgress.newBuilder());
-      chunks.forEachRemaining(chunk -> verifier.decodeChunk(chunk).forEach(verifier::addSegment));
+      chunks.forEachRemaining(
+          chunk -> verifier.addChunk(verifier.decodeChunk(chunk), (tableId, segment) -> {}));
       return verifier.isComplete();
     } catch (MalformedDataException | InvalidSqlException e) {
       return false;
@@ -84,8 +95,30 @@ public final class SnapshotVerifier {
     return decoder.decodeChunk(chunk);
   }
 
-  /** Counts the next {@code segment} of the snapshot, and returns the id of its table. */
-  ByteString addSegment(DecodedSegment segment) {
+  /** Returns whether the rows of each segment are in key order. */
+  boolean hasKeyOrder() {
+    return layout == null;
+  }
+
+  /**
+   * Counts the next chunk of the snapshot, and visits its {@code segments} with their table ids.
+   */
+  void addChunk(List<DecodedSegment> segments, BiConsumer<ByteString, DecodedSegment> visitor) {
+    int chunkIndex = progress.getChunkIndex() + 1;
+    checkData(
+        layout == null
+            || (chunkIndex <= layout.getLastChunkIndex()
+                && segments.stream().mapToLong(DecodedSegment::digest).sum()
+                    == layout.getDigest(chunkIndex)),
+        "Rows do not match the digest of their chunk");
+    segments.forEach(
+        segment ->
+            visitor.accept(layout == null ? addSegment(segment) : segment.tableId(), segment));
+    progress.setChunkIndex(chunkIndex);
+  }
+
+  /** Counts the next {@code segment} in key order, and returns the id of its table. */
+  private ByteString addSegment(DecodedSegment segment) {
     checkData(!isComplete(), "Rows follow the last table");
     ByteString tableId = header.getTables(progress.getCompleteTableCount()).getGenesis();
     progress
@@ -96,11 +129,21 @@ public final class SnapshotVerifier {
   }
 
   boolean isComplete() {
-    return progress.getCompleteTableCount() == header.getTablesCount();
+    return layout == null
+        ? progress.getCompleteTableCount() == header.getTablesCount()
+        : progress.getChunkIndex() == layout.getLastChunkIndex();
   }
 
   List<TableManifest> listCompleteTables() {
-    return header.getTablesList().subList(0, progress.getCompleteTableCount());
+    ChunkLayout chunks = layout;
+    return IntStream.range(0, header.getTablesCount())
+        .filter(
+            index ->
+                chunks == null
+                    ? index < progress.getCompleteTableCount()
+                    : chunks.findLastChunkIndex(index) <= progress.getChunkIndex())
+        .mapToObj(header::getTables)
+        .collect(Collectors.toList());
   }
 
   /** Checks the tables whose rows have all been read, and moves on to the next incomplete one. */

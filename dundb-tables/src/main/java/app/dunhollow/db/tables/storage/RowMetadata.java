@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Column;
@@ -191,5 +192,59 @@ final class RowMetadata {
 
   private Version readVersion(BinaryReader reader) {
     return reader.readVersion(new MachineId(ids.getId(reader.readIndex(ids.getSize()))));
+  }
+
+  /**
+   * Parses {@code metadata} without its row. Throws {@link MalformedDataException} on other input.
+   */
+  static RowSummary summarizeState(ByteString metadata) {
+    BinaryReader reader = new BinaryReader(metadata);
+    int checksum = (int) (reader.readFixed(HEADER_BYTES) >>> Byte.SIZE);
+    Base.Kind kind = Base.Kind.fromCode(reader.readIndex(Byte.MAX_VALUE));
+    long timestamp = readVersionTimestamp(reader);
+    long baseHash = RowDigests.hashVersion(timestamp, reader.readNumber());
+    if (kind == Base.Kind.SEED || kind == Base.Kind.INSERT_IF_ABSENT) {
+      hashVersion(reader);
+      hashVersion(reader);
+    }
+    long cellSum = 0;
+    for (int count = reader.readCount(); count > 0; count--) {
+      cellSum += reader.readNumber() == FROM_CELL ? hashVersion(reader) : 0;
+    }
+    for (int count = reader.readCount(); count > 0; count--) {
+      reader.readBytes();
+      reader.readValue();
+    }
+    while (reader.hasRemaining()) {
+      String columnId = reader.readText();
+      cellSum += hashVersion(reader) + RowDigests.hashIncrements(columnId, reader.readValue());
+    }
+    return new RowSummary(
+        kind != Base.Kind.NONE && kind != Base.Kind.DELETE,
+        timestamp,
+        checksum,
+        RowDigests.combineHashes(checksum, baseHash, cellSum));
+  }
+
+  /** Returns the timestamp of {@link #summarizeState}. */
+  static long readTimestamp(ByteString metadata) {
+    BinaryReader reader = new BinaryReader(metadata);
+    reader.readFixed(HEADER_BYTES);
+    reader.readNumber();
+    return readVersionTimestamp(reader);
+  }
+
+  private static long hashVersion(BinaryReader reader) {
+    return RowDigests.hashVersion(readVersionTimestamp(reader), reader.readNumber());
+  }
+
+  /** Reads a local version up to its salt. */
+  private static long readVersionTimestamp(BinaryReader reader) {
+    reader.readNumber();
+    long timestamp = reader.readNumber();
+    if (timestamp == Long.MAX_VALUE) {
+      reader.readBytes();
+    }
+    return timestamp;
   }
 }

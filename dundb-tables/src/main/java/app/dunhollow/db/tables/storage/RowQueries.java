@@ -20,6 +20,7 @@ final class RowQueries {
   private final BatchedLookup visibleLookup;
   private final BatchedLookup hiddenLookup;
   private @Nullable BatchedLookup rowLookup;
+  private @Nullable String valuesSql;
 
   RowQueries(SqlConnection connection, long tableNumber) {
     this.connection = connection;
@@ -76,19 +77,38 @@ final class RowQueries {
   }
 
   String toScanSql(CatalogTable table, RowRange range) {
-    return toSelectSql(table) + range.toClausesSql(ROW + "." + table.getRowNumberColumn());
+    return toSelectSql(table) + range.toClausesSql(toRowNumberSql(table));
+  }
+
+  /** Returns the query for a visible row without its metadata, by row number. */
+  String toValuesSql(CatalogTable table) {
+    if (valuesSql == null) {
+      valuesSql =
+          "SELECT NULL, NULL"
+              + Names.joinSql(table.getValueColumns(), "", column -> ", " + qualify(column.id()))
+              + " FROM "
+              + toSourceSql(table)
+              + " WHERE "
+              + toRowNumberSql(table)
+              + " = ?";
+    }
+    return valuesSql;
+  }
+
+  static String toRowNumberSql(CatalogTable table) {
+    return ROW + "." + table.getRowNumberColumn();
   }
 
   private String toSelectSql(CatalogTable table) {
     return "SELECT " + toColumnsSql(table) + ", " + toKeySql(table) + " FROM " + toSourceSql(table);
   }
 
-  private static String toKeySql(CatalogTable table) {
+  static String toKeySql(CatalogTable table) {
     return Names.joinSql(table.getDefinition().keyIds(), ", ", RowQueries::qualify);
   }
 
   private String toColumnsSql(CatalogTable table) {
-    String rowNumber = ROW + "." + table.getRowNumberColumn();
+    String rowNumber = toRowNumberSql(table);
     return rowNumber
         + ", (SELECT state FROM _dundb_visible WHERE table_number = "
         + tableNumber
@@ -98,7 +118,7 @@ final class RowQueries {
         + Names.joinSql(table.getValueColumns(), "", column -> ", " + qualify(column.id()));
   }
 
-  private static String toSourceSql(CatalogTable table) {
+  static String toSourceSql(CatalogTable table) {
     return "main." + Names.quote(table.getName()) + " AS " + ROW;
   }
 

@@ -102,6 +102,9 @@ public final class TableRows {
    * searches the key index once per row, where a lookup and a write would search it twice.
    */
   public boolean tryAppendRows(List<KeyedRow> rows) {
+    if (!rows.get(0).state().isVisible()) {
+      return false;
+    }
     AtomicBoolean allNew = new AtomicBoolean(true);
     findHiddenMetadata(
         rows.size(), index -> List.of(rows.get(index).key()), (stored, index) -> allNew.set(false));
@@ -135,6 +138,25 @@ public final class TableRows {
         List.of(KeyedRow.fromEncodedKey(key, RowState.EMPTY)),
         (stored, index) -> state.set(stored.state()));
     return requireNonNull(state.get());
+  }
+
+  /** Completes the metadata {@code stored}, which is hidden if {@code rowNumber} is null. */
+  RowState readState(ByteString key, @Nullable Long rowNumber, ByteString stored) {
+    @Nullable Object[] row =
+        rowNumber == null
+            ? null
+            : connection.queryRow(getQueries().toValuesSql(requireNonNull(table)), rowNumber);
+    return decodeVerifiedState(
+        key,
+        stored,
+        row == null
+            ? Collections.emptyList()
+            : Arrays.asList(row).subList(RowQueries.FIRST_VALUE_INDEX, row.length));
+  }
+
+  /** Returns -1 if no key has a state. */
+  long getTableNumber() {
+    return ids.findNumber(tableId);
   }
 
   /**
@@ -404,13 +426,7 @@ public final class TableRows {
     int keyStart = RowQueries.FIRST_VALUE_INDEX + columns.size();
     try (RowCursor cursor = connection.query(sql, parameters)) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
-        List<Object> key = new ArrayList<>();
-        for (int index = keyStart; index < keyStart + source.getKeyColumns().size(); index++) {
-          key.add(
-              row[index] instanceof String || row[index] instanceof Long
-                  ? row[index]
-                  : toBytes(row[index]));
-        }
+        List<Object> key = toKeyValues(row, keyStart, keyStart + source.getKeyColumns().size());
         ByteString encodedKey = RowKeys.encodeKey(key);
         StoredRow stored = decodeVisibleRow(encodedKey, row);
         visitor.accept(
@@ -428,8 +444,17 @@ public final class TableRows {
   }
 
   /** Only damage gives a BLOB column another type, and the empty result then fails its checksum. */
-  private static ByteString toBytes(@Nullable Object value) {
+  static ByteString toBytes(@Nullable Object value) {
     return value instanceof ByteString bytes ? bytes : ByteString.EMPTY;
+  }
+
+  static List<Object> toKeyValues(@Nullable Object[] row, int startIndex, int endIndex) {
+    List<Object> key = new ArrayList<>();
+    for (int index = startIndex; index < endIndex; index++) {
+      Object value = row[index];
+      key.add(value instanceof String || value instanceof Long ? value : toBytes(value));
+    }
+    return key;
   }
 
   private StoredRow decodeVisibleRow(ByteString key, @Nullable Object[] values) {

@@ -36,6 +36,18 @@ public final class VerifiedScan {
         });
   }
 
+  /** Like {@link #scanTable}, for {@link TimeOrderedRows#scanSummaries}. It verifies no value. */
+  public void scanSummaries(
+      ByteString tableId, boolean needsKeys, TimeOrderedRows.SummaryVisitor visitor) {
+    new TimeOrderedRows(store, tableId)
+        .scanSummaries(
+            needsKeys,
+            (summary, key, rowNumber) -> {
+              rowSum += summary.checksum();
+              visitor.visitSummary(summary, key, rowNumber);
+            });
+  }
+
   /** Throws unless the visited rows are exactly those that were written. */
   public void finish() {
     if (rowSum != expected.getRowSum()) {

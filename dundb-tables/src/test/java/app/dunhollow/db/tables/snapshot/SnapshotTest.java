@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.snapshot;
 
+import static app.dunhollow.db.tables.snapshot.RandomHistory.LINKS;
+import static app.dunhollow.db.tables.snapshot.RandomHistory.NOTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -11,8 +13,6 @@ import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.TestDevice;
 import app.dunhollow.db.tables.row.Compression;
-import app.dunhollow.db.tables.schema.Catalog;
-import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import app.dunhollow.db.tables.sql.Names;
@@ -32,29 +32,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SnapshotTest {
-  private static final String NOTES =
-      "CREATE TABLE IF NOT EXISTS notes (id TEXT PRIMARY KEY, a TEXT, b REAL DEFAULT 1.5, c)";
-  private static final String LINKS =
-      "CREATE TABLE IF NOT EXISTS links (id INTEGER, part BLOB DEFAULT x'0001', a, b INTEGER, c, PRIMARY KEY (id, part))";
   private static final String INSERT_NOTES =
       "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) INSERT INTO notes (id, a) SELECT 'k' || i, 'note ' || i FROM n";
-  private static final List<String> VALUES =
-      List.of(
-          "NULL",
-          "7",
-          "-9223372036854775807",
-          "0.1",
-          "1e300",
-          "'12'",
-          "''",
-          "'Buy milk,  eggs '",
-          "'牛乳 🥛'",
-          "x'00ff'",
-          "uuid()");
-
   @TempDir Path directory;
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private final Random random = new Random(1);
+  private final RandomHistory history = new RandomHistory(random, scheduler);
   private final List<TestDevice> devices = new ArrayList<>();
 
   static IntStream listSeeds() {
@@ -73,7 +56,7 @@ class SnapshotTest {
     List<TestDevice> authors = List.of(createDevice(), createDevice(), createDevice());
     TestDevice receiver = createDevice();
     List<Runnable> deliveries = new ArrayList<>();
-    writeRandomHistory(authors);
+    history.writeCommits(authors);
     for (TestDevice author : authors) {
       int coveredCount = random.nextInt(4) == 0 ? 0 : author.commits.size();
       if (coveredCount > 0) {
@@ -89,8 +72,8 @@ class SnapshotTest {
                           receiver.database.applyCommit(
                               author.id, commit.payload(), commit.needsAdmin())));
     }
-    writeRandomHistory(authors);
-    writeRandomHistory(List.of(receiver));
+    history.writeCommits(authors);
+    history.writeCommits(List.of(receiver));
     Collections.shuffle(deliveries, random);
     deliveries.forEach(Runnable::run);
     receiver.database.commit(new TreeMap<>(Bytes.ORDER));
@@ -254,7 +237,7 @@ class SnapshotTest {
   @Test
   void unknownFormatVersionIsReported() {
     TestDevice joiner = createDevice();
-    ByteString header = HeaderChunk.newBuilder().setFormatVersion(5).build().toByteString();
+    ByteString header = HeaderChunk.newBuilder().setFormatVersion(6).build().toByteString();
 
     assertThat(joiner.database.hasUnknownSnapshotFormat(header)).isTrue();
     assertThat(
@@ -266,13 +249,13 @@ class SnapshotTest {
     assertThat(new TestSnapshot(List.of(header)).installInto(joiner)).isFalse();
 
     assertThat(joiner.database.listConflicts().toString())
-        .contains("Format version is 5, expected 1 to 4");
+        .contains("Format version is 6, expected 1 to 5");
   }
 
   @Test
   void corruptChunkIsRefusedOrHasTheSameRows() {
     TestDevice donor = createDonor(10);
-    writeRandomHistory(List.of(donor, createDevice()));
+    history.writeCommits(List.of(donor, createDevice()));
     TestSnapshot snapshot = TestSnapshot.build(donor, 500);
     TestDevice joiner = createDevice();
     int refusedCount = 0;
@@ -315,58 +298,13 @@ class SnapshotTest {
     return Bytes.wrap(bytes);
   }
 
-  /** Exchanges are not causally closed, so rows can precede their table, column or insert. */
-  private void writeRandomHistory(List<TestDevice> authors) {
-    for (int step = 0; step < 20 * authors.size(); step++) {
-      scheduler.advanceTime(random.nextInt(3));
-      TestDevice author = selectElement(authors);
-      if (random.nextInt(5) == 0) {
-        author.receiveFrom(selectElement(authors));
-      } else {
-        author.execute(generateStatement(author.database.getCatalog()));
-      }
-    }
-  }
-
-  private String generateStatement(Catalog catalog) {
-    String name = selectElement(List.of("notes", "links"));
-    CatalogTable table = catalog.findTable(name);
-    if (table == null) {
-      return name.equals("notes") ? NOTES : LINKS;
-    }
-    int key = random.nextInt(8);
-    String column = selectElement(table.getValueColumns()).name();
-    String value = selectElement(VALUES);
-    String target = " INTO %s (id, %s) VALUES (%d, %s)".formatted(name, column, key, value);
-    String newColumn = "extra" + random.nextInt(3);
-    return switch (random.nextInt(8)) {
-      case 0 -> "INSERT OR IGNORE" + target;
-      case 1 -> "REPLACE" + target;
-      case 2 ->
-          "INSERT INTO %s (id) SELECT %d WHERE NOT EXISTS (SELECT 1 FROM %1$s WHERE id = %2$d)"
-              .formatted(name, key);
-      case 3 ->
-          random.nextInt(8) == 0
-              ? "DROP TABLE " + name
-              : "DELETE FROM " + name + " WHERE id = " + key;
-      default ->
-          random.nextInt(10) == 0 && table.getDefinition().findColumn(newColumn) == null
-              ? "ALTER TABLE " + name + " ADD COLUMN " + newColumn + " TEXT DEFAULT 'none'"
-              : "UPDATE %s SET %s = %s WHERE id %% 4 = %d".formatted(name, column, value, key % 4);
-    };
-  }
-
-  private <T> T selectElement(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
-  }
-
   private static void installChunks(
       SnapshotInstaller installer, List<ByteString> chunks, int startIndex, int endIndex) {
     IntStream.range(startIndex, endIndex)
         .forEach(index -> installer.installChunk(index, chunks.get(index)));
   }
 
-  private static void assertEqualState(TestDevice actual, TestDevice expected) {
+  static void assertEqualState(TestDevice actual, TestDevice expected) {
     assertThat(actual.database.getCatalog().toSql())
         .isEqualTo(expected.database.getCatalog().toSql());
     assertThat(readTables(actual)).isEqualTo(readTables(expected));

@@ -32,6 +32,11 @@ public final class ColumnWriter {
     textWriter = new TextWriter(vocabulary, codes, literals);
   }
 
+  /** Returns about how many bits {@link #writeIntegers} takes for {@code values}. */
+  public static long measureIntegers(long[] values) {
+    return IntegerCodec.measureIntegers(values);
+  }
+
   public void writeCount(int count) {
     bits.writeNumber(count);
   }

@@ -16,10 +16,8 @@ final class IntegerCodec {
     if (values.length == 0) {
       return;
     }
-    long[] differences = new long[values.length - 1];
-    Arrays.setAll(differences, index -> values[index + 1] - values[index]);
     Packing direct = new Packing(values);
-    Packing differential = new Packing(differences);
+    Packing differential = packDifferences(values);
     boolean usesDifferences =
         differential.bitCount + BitWriter.LENGTH_BITS + BitWriter.getBitLength(values[0])
             < direct.bitCount;
@@ -28,6 +26,21 @@ final class IntegerCodec {
       output.writeNumber(values[0]);
     }
     (usesDifferences ? differential : direct).writeTo(output);
+  }
+
+  /** Returns about how many bits {@link #writeIntegers} writes. */
+  static long measureIntegers(long[] values) {
+    return values.length == 0
+        ? 0
+        : Math.min(
+            new Packing(values).bitCount,
+            packDifferences(values).bitCount + BitWriter.getBitLength(values[0]));
+  }
+
+  private static Packing packDifferences(long[] values) {
+    long[] differences = new long[values.length - 1];
+    Arrays.setAll(differences, index -> values[index + 1] - values[index]);
+    return new Packing(differences);
   }
 
   static long[] readIntegers(BitReader input, int count) {

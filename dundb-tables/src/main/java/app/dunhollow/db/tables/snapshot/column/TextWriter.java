@@ -23,7 +23,11 @@ final class TextWriter {
   }
 
   void writeText(String text) {
-    TextTokenizer.forEachToken(text, this::writeToken);
+    if (tokenIndexes.isEmpty() && !text.isEmpty()) {
+      writeToken(text);
+    } else {
+      TextTokenizer.forEachToken(text, this::writeToken);
+    }
     codes.write(Vocabulary.END_CODE);
   }
 

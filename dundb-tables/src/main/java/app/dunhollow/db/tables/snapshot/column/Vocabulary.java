@@ -34,6 +34,9 @@ public final class Vocabulary {
   /** The size limit of {@link #toByteArray}; a UTF-16 code unit takes up to 3 bytes of UTF-8. */
   public static final int MAX_BYTES = MAX_TOKEN_COUNT * (3 * MAX_TOKEN_CHARACTERS + 1);
 
+  /** With it, each text is one literal token. */
+  public static final Vocabulary EMPTY = new Vocabulary(new byte[0][]);
+
   private final byte[][] tokens;
 
   private Vocabulary(byte[][] tokens) {
