@@ -478,6 +478,26 @@ paths:
         '204':
           description: No content
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/feature-level:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: requireFeatureLevel
+      summary: Raise the feature level now, so that devices of an older release must upgrade. Needs an admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [level]
+              additionalProperties: false
+              properties:
+                level: {type: integer, minimum: 1}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{group_id}/leave:
     parameters:
       - {name: group_id, in: path, required: true, schema: {type: string}}
@@ -684,7 +704,7 @@ components:
         base64: {type: string}
     Status:
       type: object
-      required: [group_id, name, device_id, member_id, state, tables_total, tables_synced, bytes_received, bytes_total, connected_peers, caught_up, last_synced_at, unreplicated_commits, replicated, last_error]
+      required: [group_id, name, device_id, member_id, state, tables_total, tables_synced, bytes_received, bytes_total, connected_peers, caught_up, last_synced_at, unreplicated_commits, replicated, last_error, feature_level, outdated_device_ids, outdated_host_ids]
       properties:
         group_id: {type: string}
         name: {type: [string, 'null']}
@@ -701,6 +721,9 @@ components:
         unreplicated_commits: {type: integer, description: "Own commits that no other machine has stored or, on a former member, that the members cannot get or decrypt."}
         replicated: {type: boolean, description: "A majority of the hosts, or one other writer without hosts, has stored all that this device has to send."}
         last_error: {$ref: '#/components/schemas/SyncError'}
+        feature_level: {type: [integer, 'null'], description: "Which stored formats and features the group may use. Null until the join ends."}
+        outdated_device_ids: {type: array, items: {type: string}, description: "The devices that need an upgrade, or whose app caps the level."}
+        outdated_host_ids: {type: array, items: {type: string}, description: "The same for the hosts, as far as the present connections show it."}
         recovery_key: {type: string, description: "Only in the response that creates a recoverable group."}
     SyncError:
       type: [object, 'null']

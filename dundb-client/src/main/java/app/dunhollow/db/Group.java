@@ -230,6 +230,13 @@ public interface Group {
   void rotateKey();
 
   /**
+   * Raises the group's {@link GroupStatus#featureLevel} to at least {@code level} now, and for
+   * good. Each device of an older release then reports {@code UPGRADE_REQUIRED}, and each such host
+   * stops admitting joiners, until its upgrade. Needs an admin.
+   */
+  void requireFeatureLevel(int level);
+
+  /**
    * Adds the group's first recovery key, and returns its secret text, which no device stores. Needs
    * a device of the founder's member. The key takes effect once a majority of the hosts, else
    * another admin if there is one, has stored it; see {@link #isRecoveryKeyActive}.

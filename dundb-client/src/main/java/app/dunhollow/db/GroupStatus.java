@@ -1,6 +1,7 @@
 package app.dunhollow.db;
 
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param replicated whether a majority of the group's hosts, or one other writer if it has no
  *     hosts, has stored all that this device has to send
  * @param lastError the latest failure of the join or of sync, if any
+ * @param featureLevel which stored formats and features the group may use; null until the join ends
+ * @param outdatedDeviceIds the devices that need an upgrade, or whose app caps the level below this
+ *     release's highest
+ * @param outdatedHostIds the same for the hosts, as far as the present connections show it
  */
 public record GroupStatus(
     String groupId,
@@ -37,4 +42,13 @@ public record GroupStatus(
     @Nullable Instant lastSyncedAt,
     long unreplicatedCommitCount,
     boolean replicated,
-    @Nullable SyncError lastError) {}
+    @Nullable SyncError lastError,
+    @Nullable Integer featureLevel,
+    List<String> outdatedDeviceIds,
+    List<String> outdatedHostIds) {
+  /** Copies the lists. */
+  public GroupStatus {
+    outdatedDeviceIds = List.copyOf(outdatedDeviceIds);
+    outdatedHostIds = List.copyOf(outdatedHostIds);
+  }
+}

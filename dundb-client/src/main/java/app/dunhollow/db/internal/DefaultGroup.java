@@ -294,6 +294,11 @@ final class DefaultGroup implements Group {
   }
 
   @Override
+  public void requireFeatureLevel(int level) {
+    membership.requireFeatureLevel(level);
+  }
+
+  @Override
   public String createRecoveryKey() {
     return membership.createRecoveryKey(null);
   }

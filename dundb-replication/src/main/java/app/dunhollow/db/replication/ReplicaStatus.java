@@ -23,11 +23,25 @@ public record ReplicaStatus(
     boolean replicated,
     long replicatedPosition,
     boolean delivered,
-    @Nullable ReplicaError lastError) {
+    @Nullable ReplicaError lastError,
+    FeatureLevelStatus featureLevel) {
   /** The status of a replica that has not been loaded. */
   public static final ReplicaStatus INITIAL =
       new ReplicaStatus(
-          JoinState.CONNECTING, null, 0, null, 0, false, null, 0, 0, false, 0, false, null);
+          JoinState.CONNECTING,
+          null,
+          0,
+          null,
+          0,
+          false,
+          null,
+          0,
+          0,
+          false,
+          0,
+          false,
+          null,
+          FeatureLevelStatus.INITIAL);
 
   /** Returns whether the device has caught up after the request of {@code exchange}. */
   public boolean isCaughtUpSince(long exchange) {
@@ -49,6 +63,7 @@ public record ReplicaStatus(
         replicated,
         replicatedPosition,
         delivered,
-        error);
+        error,
+        featureLevel);
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.command.ProxyOption;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Spec;
 
 /** A command on an existing fleet, which ends by sending the host list to every host. */
 abstract class FleetSubcommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-10s %-28s %-12s %5s %8s %8s%n";
+  private static final String ROW_FORMAT = "%-10s %-28s %-12s %5s %8s %8s %6s%n";
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -52,7 +53,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     editFleet(fleet, output);
     FleetStatus status = FleetStatus.publishAndQuery(fleet, proxy.getUri());
-    output.printf(ROW_FORMAT, "HOST", "ADDRESS", "STATE", "LIST", "GROUPS", "PENDING");
+    output.printf(ROW_FORMAT, "HOST", "ADDRESS", "STATE", "LIST", "GROUPS", "PENDING", "LEVEL");
     status.entries().forEach(entry -> printEntry(entry, output));
     output.println(
         "Host list version "
@@ -84,7 +85,7 @@ abstract class FleetSubcommand implements Callable<Integer> {
     FleetResponse response = entry.response();
     if (response == null) {
       String state = entry.listed() ? "unreachable" : "retired";
-      output.printf(ROW_FORMAT, stableId, address, state, "-", "-", "-");
+      output.printf(ROW_FORMAT, stableId, address, state, "-", "-", "-", "-");
       return;
     }
     long groupCount = response.getStatus().getStoredGroupCount();
@@ -96,7 +97,8 @@ abstract class FleetSubcommand implements Callable<Integer> {
         entry.listed() ? "serving" : unlistedState,
         response.getListVersion(),
         groupCount,
-        response.getStatus().getPendingRepairCount());
+        response.getStatus().getPendingRepairCount(),
+        new FeatureSet(response.getStatus().getFeatures()).getAllowedLevel());
   }
 
   /** {@code dundb fleet add}. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureCache;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.server.command.ProxyOption;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.fleet.FleetFiles;
@@ -50,6 +51,13 @@ public final class HostCommand extends ServerCommand {
       description = "The address to bind (default: this host's address in the list).")
   private @Nullable String listenAddress;
 
+  @Option(
+      names = "--max-feature-level",
+      paramLabel = "N",
+      description =
+          "Keep this host's groups at or below this feature level, so that the fleet can be rolled back.")
+  private int maxFeatureLevel = FeatureSet.LATEST_LEVEL;
+
   @Mixin private final ProxyOption proxy = new ProxyOption();
 
   @Mixin private final MetricsOption metricsOption = new MetricsOption();
@@ -63,7 +71,8 @@ public final class HostCommand extends ServerCommand {
             FleetFiles.readHostList(requireNonNull(hostListFile)),
             requireNonNull(dataDirectory),
             listenAddress == null ? null : Address.parse(listenAddress),
-            proxy.getUri());
+            proxy.getUri(),
+            FeatureSet.ALL.withMaxLevel(maxFeatureLevel));
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     LinuxSegmentationOffload.installInBackground();
     Host host = closeOnStop(new Host(options));

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,6 +44,13 @@ public final class MembersCommand extends DeviceCommand {
       description = "Confirm a device that waits for an admin.")
   private List<String> confirmedDeviceIds = new ArrayList<>();
 
+  @Option(
+      names = "--require-feature-level",
+      paramLabel = "N",
+      description =
+          "Raise the group's feature level now. Devices of an older release must then upgrade.")
+  private @Nullable Integer requiredLevel;
+
   @Override
   void runCommand(DeviceSession session) throws IOException {
     String groupId = group.selectGroupId(session);
@@ -64,7 +72,12 @@ public final class MembersCommand extends DeviceCommand {
     for (String deviceId : removedDeviceIds) {
       session.sendRequest("DELETE", devicesPath + URLEncoder.encode(deviceId, UTF_8), null);
     }
-    if (!rolesByMemberId.isEmpty()
+    if (requiredLevel != null) {
+      session.sendRequest(
+          "PUT", ApiClient.getGroupPath(groupId, "feature-level"), Map.of("level", requiredLevel));
+    }
+    if (requiredLevel != null
+        || !rolesByMemberId.isEmpty()
         || !removedMemberIds.isEmpty()
         || !removedDeviceIds.isEmpty()
         || !confirmedDeviceIds.isEmpty()) {

@@ -3,6 +3,7 @@ package app.dunhollow.db.cli.user;
 import app.dunhollow.db.cli.TerminalText;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -41,6 +42,15 @@ public final class StatusCommand extends DeviceCommand {
             error.path("code").asText() + ": " + error.path("message").asText());
   }
 
+  private static String formatValue(JsonNode value) {
+    if (!value.isArray()) {
+      return value.asText("-");
+    }
+    List<String> elements = new ArrayList<>();
+    value.forEach(element -> elements.add(element.asText()));
+    return elements.isEmpty() ? "none" : String.join(" ", elements);
+  }
+
   private static String formatStatus(JsonNode status) {
     StringBuilder text =
         new StringBuilder(
@@ -50,7 +60,7 @@ public final class StatusCommand extends DeviceCommand {
         String value =
             field.getKey().equals("last_error")
                 ? formatError(status)
-                : field.getValue().asText("-");
+                : formatValue(field.getValue());
         text.append("%n  %-21s %s".formatted(field.getKey(), value));
       }
     }

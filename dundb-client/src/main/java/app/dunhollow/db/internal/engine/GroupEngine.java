@@ -9,6 +9,7 @@ import app.dunhollow.db.Peer;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.DunDbException;
@@ -42,6 +43,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -331,7 +333,14 @@ public final class GroupEngine {
         syncedAtMillis == null ? null : Instant.ofEpochMilli(syncedAtMillis),
         status.unreplicatedCommitCount(),
         status.replicated() && !hasDueImport,
-        error == null ? null : new SyncError(error.code(), error.message()));
+        error == null ? null : new SyncError(error.code(), error.message()),
+        synced ? status.featureLevel().level() : null,
+        formatIds(status.featureLevel().outdatedDevices()),
+        formatIds(status.featureLevel().outdatedHosts()));
+  }
+
+  private static List<String> formatIds(List<MachineId> ids) {
+    return ids.stream().map(MachineId::toString).collect(Collectors.toList());
   }
 
   public List<Peer> getPeers() {

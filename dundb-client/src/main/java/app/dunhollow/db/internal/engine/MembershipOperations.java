@@ -105,6 +105,10 @@ public final class MembershipOperations {
     runUpdate(replica::rotateKey);
   }
 
+  public void requireFeatureLevel(int level) {
+    runUpdate(() -> replica.requireFeatureLevel(level));
+  }
+
   /** Returns the text of a new recovery key, which replaces {@code presentKey} if that is given. */
   public String createRecoveryKey(@Nullable Invitation presentKey) {
     return updateReplica(

@@ -17,8 +17,11 @@ import app.dunhollow.db.replication.maintenance.ForgetAttempt;
 import app.dunhollow.db.replication.maintenance.IndirectConfirmations;
 import app.dunhollow.db.replication.maintenance.InvitationCloser;
 import app.dunhollow.db.replication.maintenance.KeySwitch;
+import app.dunhollow.db.replication.maintenance.LevelRaiser;
+import app.dunhollow.db.replication.maintenance.LevelReporter;
 import app.dunhollow.db.replication.maintenance.MemberMaintenance;
 import app.dunhollow.db.replication.maintenance.OwnCommitVerifier;
+import app.dunhollow.db.replication.progress.DeviceSightings;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.state.OverwriteTracker;
@@ -36,6 +39,8 @@ final class DeviceEngine extends SyncEngine {
 
   final MemberRedemption redemption;
   final ForgetAttempt forgetAttempt;
+
+  final LevelRaiser levels;
 
   private final ReliefPeriod relief;
   private final LocalSharing sharing;
@@ -66,6 +71,10 @@ final class DeviceEngine extends SyncEngine {
     indirectConfirmations = new IndirectConfirmations(state, loop, sessions, durability, receipts);
     state.getHeldTips().setHostedPositionSupplier(durability::getHostedPosition);
     keySwitch = KeySwitch.createIfNeeded(state, durability, progressRecords);
+    DeviceSightings sightings = new DeviceSightings(state, cursors);
+    addComponent(new LevelReporter(state, sessions, sightings, null));
+    levels = addComponent(new LevelRaiser(state, loop, sessions, sightings));
+    statusReporter.setLevelSource(levels::getStatus);
   }
 
   /** Replaces any earlier join, and every session, by a join with {@code invitation}. */
@@ -132,6 +141,7 @@ final class DeviceEngine extends SyncEngine {
       beginJoin(resumedInvitation);
     }
     maintenance.appendDueRecords();
+    levels.appendDueRecord();
     limitedAdmissions.proposeClaims();
     if (joiner != null
         && phase == GateRecord.Phase.JOINING

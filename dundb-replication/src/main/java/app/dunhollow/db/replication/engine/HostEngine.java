@@ -6,6 +6,8 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.maintenance.LevelReporter;
+import app.dunhollow.db.replication.progress.DeviceSightings;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.topology.HostSync;
@@ -27,6 +29,7 @@ final class HostEngine extends SyncEngine {
   HostEngine(ReplicaState state, HostPolicy policy, Executor executor) {
     super(state, policy, executor);
     this.policy = policy;
+    addComponent(new LevelReporter(state, sessions, new DeviceSightings(state, cursors), policy));
     topology =
         new HostTopology(
             state,

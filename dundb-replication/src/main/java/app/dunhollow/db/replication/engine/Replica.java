@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.error.FeatureLevelException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -19,6 +20,7 @@ import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.maintenance.LevelRaiser;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
@@ -248,6 +250,31 @@ public final class Replica {
           getDeviceEngine().rotateKey();
           return engine;
         });
+  }
+
+  /** See {@link LevelRaiser#requireLevel}. It is not durable until the next flush. */
+  public void requireFeatureLevel(int level) {
+    createPermissions().checkMember();
+    loop.changeEngine(
+        engine -> {
+          getDeviceEngine().levels.requireLevel(level);
+          return engine;
+        });
+  }
+
+  /**
+   * Throws {@link FeatureLevelException}, which names {@code operation}, unless the group has
+   * {@code level} or can rise to it now. A raise is not durable until the next flush.
+   */
+  public void ensureFeatureLevel(int level, String operation) {
+    if (getMembership().getFeatureLevel() < level) {
+      loop.changeEngine(
+          engine -> {
+            getDeviceEngine().levels.raiseIfPossible();
+            return engine;
+          });
+    }
+    getMembership().checkFeatureLevel(level, operation);
   }
 
   /** Queues a flush, and returns the outcome of the one that covers all changes so far. */

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.engine;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.FeatureLevelStatus;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -35,6 +36,7 @@ final class StatusReporter {
   private final SnapshotScheduler snapshots;
   private final StallDetector stalls;
   private final StandbyCheck standbys;
+  private Supplier<FeatureLevelStatus> levelSource = () -> FeatureLevelStatus.INITIAL;
   private boolean caughtUp;
   private long exchangeNumber;
   private int connectedPeerCount;
@@ -62,6 +64,10 @@ final class StatusReporter {
     this.findJoinRefusal = findJoinRefusal;
     stalls = new StallDetector(state, loop, channels, sessions, dials, durability);
     standbys = new StandbyCheck(state, loop, sessions, dials);
+  }
+
+  void setLevelSource(Supplier<FeatureLevelStatus> source) {
+    levelSource = source;
   }
 
   void setConnectedPeerCount(int count) {
@@ -98,7 +104,8 @@ final class StatusReporter {
         joiner == null && joinState != JoinState.REJECTED && durability.isReplicated(),
         durability.isKeyGrantOwed() ? 0 : durability.getReplicatedPosition(),
         durability.isDelivered(),
-        readError != null ? readError : findError(joinState, stall));
+        readError != null ? readError : findError(joinState, stall),
+        levelSource.get());
   }
 
   private @Nullable ReplicaError findError(JoinState joinState, @Nullable ReplicaError stall) {

@@ -123,6 +123,7 @@ public final class Donor {
                 channel.getPeer(), EndpointMessages.parseAddresses(request.getAddressesList())),
             request.getProof(),
             wallMillis);
+    admission.setJoinerFeatures(channel.getPeerFeatures());
     AdmissionDecision decision = limitedAdmissions.decideRequest(channel, admission);
     if (decision instanceof AdmissionDecision.Reject reject) {
       rejectJoin(channel, admission, reject, wallMillis);

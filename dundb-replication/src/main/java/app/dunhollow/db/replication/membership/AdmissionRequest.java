@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
 import app.dunhollow.db.replication.membership.wire.JoinProof;
 import app.dunhollow.db.replication.membership.wire.KeyRequestRecord;
@@ -24,6 +25,7 @@ public final class AdmissionRequest {
   private final Endpoint joiner;
   private final JoinProof proof;
   private final long wallMillis;
+  private FeatureSet joinerFeatures = FeatureSet.NONE;
   private boolean verified;
 
   /** Describes a request that {@code donor} received at {@code wallMillis}. */
@@ -38,6 +40,11 @@ public final class AdmissionRequest {
     this.joiner = joiner;
     this.proof = parseProof(joinProof);
     this.wallMillis = wallMillis;
+  }
+
+  /** Sets what the joiner has announced, which its admission records. */
+  public void setJoinerFeatures(FeatureSet features) {
+    joinerFeatures = features;
   }
 
   /**
@@ -130,6 +137,7 @@ public final class AdmissionRequest {
                     .setAdmittedAtMillis(invitation.isLimited() ? wallMillis : 0)
                     .setDevice(joiner.id().bytes())
                     .setProof(proof.getSignature())
+                    .setFeatures(joinerFeatures.bits())
                     .setGeneration(getGeneration(invitation))
                     .addAllAddresses(AddressBook.encodeAddresses(joiner.addresses())))
             .build()

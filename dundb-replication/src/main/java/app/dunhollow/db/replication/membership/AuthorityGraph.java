@@ -147,7 +147,12 @@ final class AuthorityGraph {
 
   void addIssuer(DeviceGrant grant, RecordNode issuer, List<String> deviceAddresses) {
     addIssuer(grant, issuer);
-    addresses.addAddresses(grant.device, false, issuer.getOrder(), deviceAddresses);
+    addresses.addAddresses(
+        grant.device,
+        false,
+        issuer.getOrder(),
+        deviceAddresses,
+        issuer.content.getAdmission().getFeatures());
   }
 
   void addRoleGrant(RoleGrant grant) {

@@ -401,14 +401,19 @@ public final class Membership {
     return List.copyOf(graph.grantsByDevice.keySet());
   }
 
-  /** Returns a record that publishes {@code addresses}, or null if they are already recorded. */
-  public @Nullable ByteString createAddressRecord(MachineId self, List<Address> addresses) {
+  /**
+   * Returns a record that publishes {@code addresses} and {@code features}, or null if needless.
+   */
+  public @Nullable ByteString createAddressRecord(
+      MachineId self, List<Address> addresses, FeatureSet features) {
     List<String> uris = AddressBook.encodeAddresses(addresses);
-    if (getRole(self) == null || uris.equals(graph.addresses.getUris(self))) {
+    if (getRole(self) == null
+        || (uris.equals(graph.addresses.getUris(self))
+            && !new DeviceLevels(this).needsAnnouncement(self, features))) {
       return null;
     }
     return createRecordBuilder(null)
-        .setAddresses(AddressRecord.newBuilder().addAllAddresses(uris))
+        .setAddresses(AddressRecord.newBuilder().addAllAddresses(uris).setFeatures(features.bits()))
         .build()
         .toByteString();
   }

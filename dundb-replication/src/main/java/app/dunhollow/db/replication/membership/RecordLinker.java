@@ -94,7 +94,11 @@ final class RecordLinker {
       case CLOCK_CORRECTION -> linkClockCorrection(record, content.getClockCorrection());
       case ADDRESSES ->
           graph.addresses.addAddresses(
-              record.author, true, record.getOrder(), content.getAddresses().getAddressesList());
+              record.author,
+              true,
+              record.getOrder(),
+              content.getAddresses().getAddressesList(),
+              content.getAddresses().getFeatures());
       case REVOCATION, LEGACY_REVOCATION -> linkRevocation(record, content.getRevocation());
       case SENIOR_REMOVAL, LEGACY_SENIOR_REMOVAL ->
           linkSeniorRemoval(record, content.getSeniorRemoval());
@@ -144,21 +148,18 @@ final class RecordLinker {
         attachRecord(record, findAuthority(record, Role.ADMIN));
         graph.deletions.add(record);
       }
-      case DELETION_RECEIPT ->
-          content
-              .getDeletionReceipt()
-              .getDeletionRecordsList()
-              .forEach(
-                  id ->
-                      graph
-                          .deletionReceipts
-                          .computeIfAbsent(id, unused -> new HashSet<>())
-                          .add(record.author));
+      case DELETION_RECEIPT -> linkDeletionReceipt(record);
       case FEATURE_LEVEL -> {
         findAuthority(record, Role.WRITER);
         graph.level.addRecord(record);
       }
       case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
+    }
+  }
+
+  private void linkDeletionReceipt(RecordNode record) {
+    for (ByteString id : record.content.getDeletionReceipt().getDeletionRecordsList()) {
+      graph.deletionReceipts.computeIfAbsent(id, unused -> new HashSet<>()).add(record.author);
     }
   }
 

@@ -341,6 +341,8 @@ class ForgetRefusalTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void lastCopyIsKeptAfterTheOnlyOtherMemberForgets(boolean founderForgets) {
+    // Otherwise the member could write the level record, and so have an entry to replicate.
+    founder.replica.ensureFeatureLevel(2, "The test");
     TestMachine member = group.addMember();
     founder.writeRow("row");
     group.waitUntilQuiet();

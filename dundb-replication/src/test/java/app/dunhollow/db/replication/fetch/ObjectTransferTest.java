@@ -185,6 +185,7 @@ class ObjectTransferTest {
   @Test
   void corruptPartIsFetchedFromPeer() {
     TestGroup group = new TestGroup(3, 50);
+    group.waitUntilQuiet();
     group.founder.disk.buildsNoSnapshots = true;
     Invitation invitation = group.founder.createInvitation();
     group.founder.writeRows("large", 1, 300_000);

@@ -9,6 +9,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.Entry;
@@ -220,7 +221,11 @@ class ModifiedPeerTest {
   @Test
   void entryAfterAGapInItsChainIsRefused() {
     ByteString payload =
-        group.founder.replica.getMembership().createAddressRecord(member.getId(), List.of());
+        group
+            .founder
+            .replica
+            .getMembership()
+            .createAddressRecord(member.getId(), List.of(), FeatureSet.ALL);
     EntryId missing = Entry.parse(group.groupId, signControl(payload)).getId();
     ByteString entry =
         Entry.sign(

@@ -64,6 +64,9 @@ public enum Feature {
   /** Until the next heal, some commits and snapshots have a format that a device does not know. */
   UNKNOWN_FORMATS(15),
 
+  /** Machines run the previous release and are upgraded, and hosts are rolled back. */
+  MIXED_RELEASES(25),
+
   /** Devices sign snapshots that lack rows or have a wrong digest. */
   INVALID_SNAPSHOTS(15),
 

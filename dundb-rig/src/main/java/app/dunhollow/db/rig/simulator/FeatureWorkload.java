@@ -42,6 +42,7 @@ final class FeatureWorkload {
         Feature.INVALID_SNAPSHOTS,
         20,
         choices -> choices.pickOne(world.devices).release.invalidateNextSnapshot(choices));
+    runAction(Feature.MIXED_RELEASES, 10, world.releases::changeRelease);
     if (fleet != null) {
       runAction(Feature.FLEET_CHANGES, 5, fleet::changeFleet);
     }

@@ -74,6 +74,7 @@ final class FinalCheck {
     Invariant.NO_LOST_WRITE.check(
         lost.isEmpty(), () -> "No machine holds the writes " + lost + group.nameSuffix);
     group.getDevices().forEach(this::checkRejection);
+    group.getDevices().forEach(MixedReleases::checkLevel);
     group.getDevices().forEach(MembershipChecker::checkFirstItem);
     group.getReplicas().forEach(this::countStoredStates);
   }

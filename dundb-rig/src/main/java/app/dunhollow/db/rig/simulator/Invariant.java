@@ -75,6 +75,9 @@ public enum Invariant {
    */
   OWNERS_STORE_GROUP,
 
+  /** In the end, a group has the latest feature level, or its writers name an outdated machine. */
+  LEVEL_RISES,
+
   /** A deletion erases the group on every connected machine, also after a restore. */
   DELETION_IS_FINAL,
 

@@ -72,7 +72,8 @@ abstract class SimulatedMachine {
     }
     foreground = true;
     startProcess(
-        new Machine(identity, process.getEnvironment(), new TracingNetwork(network, this)));
+        new Machine(identity, process.getEnvironment(), new TracingNetwork(network, this))
+            .withFeatures(world.releases.getFeatures(this)));
   }
 
   /** Switches the mode of the running process, which starts in the foreground. */

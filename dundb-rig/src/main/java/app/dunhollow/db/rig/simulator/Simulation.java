@@ -87,11 +87,13 @@ public final class Simulation {
       if (round == world.scenario.roundCount() - 1) {
         world.scheduler.advanceTime(world.scenario.extraOutageMillis());
       }
+      world.releases.upgradeUnlessCapped();
       faults.heal(/* fullNetworkPercent= */ 70, /* machinePercent= */ 60);
       new ConvergenceCheck(world)
           .awaitWithinBudget(
               choices.drawPercent(30) ? () -> rows.writeOnAnyDevice(group) : () -> {});
     }
+    world.releases.finishRollout();
     faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
     new ConvergenceCheck(world).awaitWithinBudget(() -> {});
     new QuiescenceCheck(world).waitUntilQuiet();

@@ -29,6 +29,7 @@ final class World {
   final Map<Feature, Choices> features;
   final VirtualNetwork network;
   final Trace trace;
+  final MixedReleases releases;
   final PacketFaults packetFaults = new PacketFaults(this);
   final Path directory;
   final List<SimulatedHost> hosts = new ArrayList<>();
@@ -61,6 +62,7 @@ final class World {
     scenario = Scenario.generate(seed, choices, features);
     network = new VirtualNetwork(scheduler, choices.createRandom());
     trace = new Trace(scheduler, traceOutput);
+    releases = new MixedReleases(this);
   }
 
   /** Returns the random stream of {@code feature}, if this seed enables it. */

@@ -65,7 +65,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("An idle device waits for the rest of a peer's log; not diagnosed")
   void idleDeviceCatchesUp() {
     assertThat(runCommand("--first-seed", "9219810", "--seeds", "1")).contains("1 seeds, 0 failed");
   }

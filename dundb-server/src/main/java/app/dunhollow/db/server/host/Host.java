@@ -75,7 +75,9 @@ public final class Host implements MeterBinder, AutoCloseable {
       network.followPeerModes();
       service =
           new HostService(
-              new Machine(options.key(), environment, network).withDiskCreatedAt(lossMillis),
+              new Machine(options.key(), environment, network)
+                  .withDiskCreatedAt(lossMillis)
+                  .withFeatures(options.features()),
               hostList,
               storage,
               listFiles::saveList);

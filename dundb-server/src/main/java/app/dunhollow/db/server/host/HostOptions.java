@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.HostList;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,18 @@ public record HostOptions(
     HostList hostList,
     Path dataDirectory,
     @Nullable Address listenAddress,
-    @Nullable String proxyUri) {
+    @Nullable String proxyUri,
+    FeatureSet features) {
+  /** Configures a host that announces all features. */
+  public HostOptions(
+      Identity key,
+      HostList hostList,
+      Path dataDirectory,
+      @Nullable Address listenAddress,
+      @Nullable String proxyUri) {
+    this(key, hostList, dataDirectory, listenAddress, proxyUri, FeatureSet.ALL);
+  }
+
   /** Omits {@code proxyUri}, which may hold a password. */
   @Override
   public String toString() {

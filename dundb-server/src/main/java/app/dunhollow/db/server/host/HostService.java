@@ -25,6 +25,7 @@ public final class HostService implements MeterBinder {
   private final FleetPeers peers;
   private final Maintenance maintenance;
   private final FleetCallServer callServer;
+  private final ReleaseMeters releases = new ReleaseMeters();
 
   /**
    * Starts to accept the streams of {@code machine}.
@@ -82,6 +83,7 @@ public final class HostService implements MeterBinder {
   public void bindTo(MeterRegistry registry) {
     new MaintenanceMeters(maintenance).bindTo(registry);
     shedder.bindTo(registry);
+    releases.bindTo(registry);
   }
 
   private StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
@@ -90,6 +92,9 @@ public final class HostService implements MeterBinder {
       stream.markAuthorized();
     }
     if (ReplicaRouter.isGroupStream(openingMessage)) {
+      if (!fromHost) {
+        releases.countStream(openingMessage);
+      }
       // A stream from a host continues work that the fleet has already accepted.
       return (fromHost ? groups : shedder).acceptStream(stream, openingMessage);
     }

@@ -55,7 +55,23 @@ final class ApiWarmUp {
   private static void encodeResponses() {
     GroupStatus status =
         new GroupStatus(
-            "", "", "", GroupState.WRITABLE, 0, 0, 0, 0L, 0, true, Instant.EPOCH, 0, true, null);
+            "",
+            "",
+            "",
+            GroupState.WRITABLE,
+            0,
+            0,
+            0,
+            0L,
+            0,
+            true,
+            Instant.EPOCH,
+            0,
+            true,
+            null,
+            1,
+            List.of(),
+            List.of());
     JsonOutput.toBytes(
         List.of(new NamedStatus("", status), new QueryResult(List.of(), List.of(), 0)));
   }

@@ -121,7 +121,10 @@ final class GroupRoutes {
         status.lastSyncedAt(),
         status.unreplicatedCommitCount(),
         status.replicated(),
-        status.lastError());
+        status.lastError(),
+        status.featureLevel(),
+        status.outdatedDeviceIds(),
+        status.outdatedHostIds());
   }
 
   private static Response listPeers(ApiRequest request) {

@@ -35,6 +35,8 @@ final class MembershipRoutes {
         WRITE,
         MembershipRoutes::confirmDevice);
     router.addRoute("POST", GROUP_PATH + "/key-rotation", WRITE, MembershipRoutes::rotateKey);
+    router.addRoute(
+        "PUT", GROUP_PATH + "/feature-level", WRITE, MembershipRoutes::requireFeatureLevel);
     router.addRoute("POST", GROUP_PATH + "/recovery", WRITE, MembershipRoutes::recoverAdmin);
     String recoveryKey = GROUP_PATH + "/recovery-key";
     router.addRoute("POST", recoveryKey, WRITE, MembershipRoutes::createRecoveryKey);
@@ -102,6 +104,11 @@ final class MembershipRoutes {
 
   private static Response rotateKey(ApiRequest request) {
     request.getGroup().rotateKey();
+    return Response.ofNoContent();
+  }
+
+  private static Response requireFeatureLevel(ApiRequest request) {
+    request.getGroup().requireFeatureLevel(request.parseBody("level").getPositiveInt("level"));
     return Response.ofNoContent();
   }
 

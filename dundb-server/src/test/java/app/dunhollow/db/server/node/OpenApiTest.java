@@ -206,6 +206,7 @@ class OpenApiTest extends ApiFixture {
       host.accept().close();
     }
     callOperation("POST", groupPath + "/key-rotation", null);
+    callOperation("PUT", groupPath + "/feature-level", Map.of("level", 2));
     callOperation("POST", groupPath + "/deletion", null);
     assertThat(
             sendRequest("POST", groupPath + "/execute", toTransaction("DELETE FROM notes"))

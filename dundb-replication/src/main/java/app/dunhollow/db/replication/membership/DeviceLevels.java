@@ -1,0 +1,54 @@
+package app.dunhollow.db.replication.membership;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Compares the features in the devices' latest address records with the group's feature level. */
+public final class DeviceLevels {
+  private final Membership membership;
+  private final AuthorityGraph graph;
+
+  public DeviceLevels(Membership membership) {
+    this.membership = membership;
+    graph = membership.getGraph();
+  }
+
+  /**
+   * Returns whether a machine with {@code features} keeps the group below {@link
+   * FeatureSet#LATEST_LEVEL}, or cannot read it at that level.
+   */
+  public boolean isOutdated(FeatureSet features) {
+    return FeatureSet.LATEST_LEVEL
+        > (membership.getFeatureLevel() < FeatureSet.LATEST_LEVEL
+            ? features.getAllowedLevel()
+            : features.getReadableLevel());
+  }
+
+  /** Returns the present devices that are outdated by their records, in the order of their ids. */
+  public List<MachineId> listOutdatedDevices() {
+    List<MachineId> devices = new ArrayList<>(graph.addresses.getPossiblyOutdatedDevices());
+    devices.removeIf(device -> !isRecordedAsOutdated(device) || membership.getRole(device) == null);
+    return devices;
+  }
+
+  /** Returns whether another device would misjudge {@code self}, which has {@code features}. */
+  public boolean needsAnnouncement(MachineId self, FeatureSet features) {
+    return graph.grantsByDevice.size() > 1 && isRecordedAsOutdated(self) != isOutdated(features);
+  }
+
+  /**
+   * Returns whether only former members have written the level record. A release that cannot read
+   * that record would then ignore it.
+   */
+  public boolean needsRepetition() {
+    return membership.getFeatureLevel() > FeatureSet.BASE_LEVEL
+        && graph.level.getAuthors().stream().allMatch(author -> membership.getRole(author) == null);
+  }
+
+  private boolean isRecordedAsOutdated(MachineId device) {
+    return isOutdated(graph.addresses.getFeatures(device))
+        && !graph.level.getAuthors().contains(device);
+  }
+}
