@@ -22,7 +22,10 @@
     <module>dundb-transport</module>
     <module>dundb-client</module>
     <module>dundb-jdbc-tools</module>
-    <module>dundb-server</module>
+    <module>dundb-host</module>
+    <module>dundb-relay</module>
+    <module>dundb-node</module>
+    <module>dundb-command</module>
     <module>dundb-rig</module>
     <module>dundb-cli</module>
   </modules>
@@ -71,7 +74,22 @@
       </dependency>
       <dependency>
         <groupId>app.dunhollow</groupId>
-        <artifactId>dundb-server</artifactId>
+        <artifactId>dundb-host</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>app.dunhollow</groupId>
+        <artifactId>dundb-relay</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>app.dunhollow</groupId>
+        <artifactId>dundb-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>app.dunhollow</groupId>
+        <artifactId>dundb-command</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

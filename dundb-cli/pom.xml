@@ -13,7 +13,13 @@
   <dependencies>
     <dependency>
       <groupId>app.dunhollow</groupId>
+      <artifactId>dundb-command</artifactId>
+    </dependency>
+    <!-- Main discovers its commands, and also runs without it. -->
+    <dependency>
+      <groupId>app.dunhollow</groupId>
       <artifactId>dundb-rig</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -8,7 +8,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>dundb-rig</artifactId>
-  <description>Simulator, fault injection, history checker and benchmarks.</description>
+  <description>Simulator, fault injection, history checker, benchmarks and local clusters.</description>
 
   <properties>
     <!-- The simulator's seeds run long enough for the optimizing compiler. -->
@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>app.dunhollow</groupId>
-      <artifactId>dundb-server</artifactId>
+      <artifactId>dundb-command</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

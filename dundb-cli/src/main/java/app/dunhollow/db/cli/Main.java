@@ -3,8 +3,6 @@ package app.dunhollow.db.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.cli.demo.DemoCommand;
-import app.dunhollow.db.cli.demo.UpCommand;
 import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.cli.server.HostCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
@@ -19,14 +17,16 @@ import app.dunhollow.db.cli.user.RecoveryCommand;
 import app.dunhollow.db.cli.user.SqlCommand;
 import app.dunhollow.db.cli.user.StatusCommand;
 import app.dunhollow.db.cli.user.SyncCommand;
-import app.dunhollow.db.rig.RigCommand;
-import app.dunhollow.db.rig.cluster.ParentWatchdog;
+import app.dunhollow.db.server.command.CommandProvider;
+import app.dunhollow.db.server.command.ParentWatchdog;
 import java.io.PrintWriter;
 import java.security.Security;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 import picocli.AutoComplete;
 import picocli.CommandLine;
@@ -46,8 +46,6 @@ import picocli.CommandLine.Spec;
 public final class Main {
   private static final List<Class<?>> COMMANDS =
       List.of(
-          DemoCommand.class,
-          UpCommand.class,
           CreateCommand.class,
           InviteCommand.class,
           JoinCommand.class,
@@ -61,8 +59,7 @@ public final class Main {
           NodeCommand.class,
           RelayCommand.class,
           HostCommand.class,
-          FleetCommand.class,
-          RigCommand.class);
+          FleetCommand.class);
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -73,19 +70,34 @@ public final class Main {
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
     ParentWatchdog.installIfRequested();
     // Building the parsers of all commands would slow down the start of each.
-    List<Class<?>> selected =
-        COMMANDS.stream()
-            .filter(
-                command ->
-                    arguments.length > 0
-                        && command.getAnnotation(Command.class).name().equals(arguments[0]))
-            .toList();
-    System.exit(createCommandLine(selected.isEmpty() ? COMMANDS : selected).execute(arguments));
+    List<Class<?>> selected = selectCommand(COMMANDS, arguments);
+    if (selected.isEmpty()) {
+      List<Class<?>> all = discoverCommands();
+      selected = selectCommand(all, arguments).isEmpty() ? all : selectCommand(all, arguments);
+    }
+    System.exit(createCommandLine(selected).execute(arguments));
+  }
+
+  private static List<Class<?>> selectCommand(List<Class<?>> commands, String[] arguments) {
+    return commands.stream()
+        .filter(
+            command ->
+                arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0]))
+        .toList();
+  }
+
+  /** Returns the built-in commands and those of other jars. It opens every jar, which is slow. */
+  private static List<Class<?>> discoverCommands() {
+    List<Class<?>> commands = new ArrayList<>(COMMANDS);
+    ServiceLoader.load(CommandProvider.class)
+        .forEach(provider -> commands.addAll(provider.listCommands()));
+    return commands;
   }
 
   /** Returns the parser of all commands, with the shared output and error conventions. */
   public static CommandLine createCommandLine() {
-    return createCommandLine(COMMANDS);
+    return createCommandLine(discoverCommands());
   }
 
   private static CommandLine createCommandLine(List<Class<?>> commands) {

@@ -47,7 +47,7 @@ class ArchitectureTest {
         .whereLayer("server")
         .mayOnlyBeAccessedByLayers("rig", "cli")
         .whereLayer("rig")
-        .mayOnlyBeAccessedByLayers("cli")
+        .mayNotBeAccessedByAnyLayer()
         .whereLayer("cli")
         .mayNotBeAccessedByAnyLayer()
         .check(CLASSES);
@@ -95,11 +95,6 @@ class ArchitectureTest {
   @Test
   void serverAndCommandsUseNoInternalClassOfTheClient() {
     forbidDependencies(toPatterns("server", "cli"), toPatterns("internal"));
-  }
-
-  @Test
-  void userAndServerCommandsDoNotUseTheRig() {
-    forbidDependencies(toPatterns("cli.user", "cli.server"), toPatterns("rig"));
   }
 
   @Test

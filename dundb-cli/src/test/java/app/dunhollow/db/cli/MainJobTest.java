@@ -2,11 +2,11 @@ package app.dunhollow.db.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.cli.demo.DemoGroup;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
+import app.dunhollow.db.rig.demo.DemoGroup;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

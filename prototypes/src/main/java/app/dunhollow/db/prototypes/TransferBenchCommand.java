@@ -1,10 +1,10 @@
 package app.dunhollow.db.prototypes;
 
+import app.dunhollow.db.server.command.ParentWatchdog;
 import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 import static app.dunhollow.db.rig.cluster.OptionChecks.requireInRange;
 
 import app.dunhollow.db.rig.cluster.LinkOptions;
-import app.dunhollow.db.rig.cluster.ParentWatchdog;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.network.EmulatedMachine;
 import app.dunhollow.db.rig.network.EmulatedMachine.Role;

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.cluster;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.DaemonThreads;
+import app.dunhollow.db.server.command.ParentWatchdog;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
