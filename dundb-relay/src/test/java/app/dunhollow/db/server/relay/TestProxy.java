@@ -18,7 +18,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ServerSocketFactory;
 import org.slf4j.LoggerFactory;
 
@@ -61,8 +60,6 @@ public final class TestProxy implements AutoCloseable {
   /** An HTTP header that does not reach the other end under its name. */
   volatile String renamedHeader;
 
-  private volatile AtomicLong downstreamBudget = new AtomicLong(Long.MAX_VALUE);
-
   public TestProxy(ServerSocketFactory factory, Negotiation negotiation) throws IOException {
     this.negotiation = negotiation;
     server = factory.createServerSocket(0, 0, InetAddress.getLoopbackAddress());
@@ -99,11 +96,6 @@ public final class TestProxy implements AutoCloseable {
 
   int getPort() {
     return server.getLocalPort();
-  }
-
-  /** Makes later tunnels discard all but {@code byteCount} downstream bytes in total. */
-  public void limitDownstreamBytes(long byteCount) {
-    downstreamBudget = new AtomicLong(byteCount);
   }
 
   public String getHttpUri() {
@@ -159,7 +151,6 @@ public final class TestProxy implements AutoCloseable {
       throws IOException, InterruptedException {
     try (sink) {
       sink.setTcpNoDelay(true);
-      AtomicLong budget = upstream ? new AtomicLong(Long.MAX_VALUE) : downstreamBudget;
       byte[] buffer = new byte[64 * 1024];
       for (int length; (length = source.getInputStream().read(buffer)) >= 0; ) {
         if (upstream && tunnel.getFlightCount() >= maxFlightCount) {
@@ -178,8 +169,7 @@ public final class TestProxy implements AutoCloseable {
           tunnel.downstreamPermit.release();
         }
         if (!tunnel.discarding) {
-          long remainingBytes = Math.max(0, budget.getAndAdd(-length));
-          sink.getOutputStream().write(buffer, 0, (int) Math.min(length, remainingBytes));
+          sink.getOutputStream().write(buffer, 0, length);
         }
       }
       if (tunnel.discarding) {
