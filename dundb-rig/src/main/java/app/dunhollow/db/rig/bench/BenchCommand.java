@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
     description = "Runs a benchmark and checks its results.",
     subcommands = {
       JoinBenchCommand.class,
+      StartBenchCommand.class,
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
       GroupBenchCommand.class,
