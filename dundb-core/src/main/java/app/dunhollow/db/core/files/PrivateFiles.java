@@ -2,6 +2,7 @@ package app.dunhollow.db.core.files;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -21,7 +22,10 @@ public final class PrivateFiles {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
     createFile(temporaryFile);
-    Files.write(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    try (FileOutputStream output = new FileOutputStream(temporaryFile.toFile())) {
+      output.write(content);
+      output.getFD().sync();
+    }
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncDirectory(directory);
   }
