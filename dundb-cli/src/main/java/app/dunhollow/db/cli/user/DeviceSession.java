@@ -1,5 +1,7 @@
 package app.dunhollow.db.cli.user;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.cli.CommandException;
@@ -8,12 +10,7 @@ import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.node.ApiClient;
 import app.dunhollow.db.server.node.ApiServer;
 import app.dunhollow.db.server.node.ApiToken;
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -32,31 +29,20 @@ import org.jspecify.annotations.Nullable;
  * share one code path.
  */
 final class DeviceSession implements AutoCloseable {
-  /** Decimals keep the digits that the API sent, {@code 9e999} included. */
-  static final ObjectMapper JSON =
-      new ObjectMapper(
-              JsonFactory.builder()
-                  .streamReadConstraints(
-                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
-                  .build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
-
   private static final String UNREADABLE_STATE = "UNREADABLE";
 
-  private record EmbeddedNode(Device device, ApiServer server) {}
-
-  private final ApiClient client;
-  private final @Nullable EmbeddedNode embedded;
+  private final @Nullable Device embeddedDevice;
+  private @Nullable ApiServer embeddedServer;
+  private @Nullable ApiClient client;
 
   /** Uses the running node that {@code client} reaches. */
   DeviceSession(ApiClient client) {
     this(client, null);
   }
 
-  private DeviceSession(ApiClient client, @Nullable EmbeddedNode embedded) {
+  private DeviceSession(@Nullable ApiClient client, @Nullable Device embeddedDevice) {
     this.client = client;
-    this.embedded = embedded;
+    this.embeddedDevice = embeddedDevice;
   }
 
   static DeviceSession open(Path dataDirectory, NetworkOptions network) throws IOException {
@@ -71,17 +57,12 @@ final class DeviceSession implements AutoCloseable {
       return new DeviceSession(
           new ApiClient(nodeUrl, ApiToken.loadOrCreate(dataDirectory).getSecret()));
     }
-    Device device = network.createBuilder(dataDirectory, 0).open();
-    ApiToken token = ApiToken.generate();
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    ApiServer server = new ApiServer(address, token, Map.of("", device));
-    return new DeviceSession(
-        new ApiClient(server.getLocalUrl(), token.getSecret()), new EmbeddedNode(device, server));
+    return new DeviceSession(null, network.createBuilder(dataDirectory, 0).open());
   }
 
   /** Returns the device if this process has opened it, in which case it syncs only until close. */
   @Nullable Device getEmbeddedDevice() {
-    return embedded == null ? null : embedded.device();
+    return embeddedDevice;
   }
 
   /** Returns the body of a successful response, or throws {@link ApiException}. */
@@ -93,7 +74,7 @@ final class DeviceSession implements AutoCloseable {
   JsonNode sendRequest(String method, String path, @Nullable Object body, Duration serverWait)
       throws IOException {
     try (InputStream response = openResponse(method, path, body, serverWait)) {
-      return JSON.readTree(response);
+      return Json.MAPPER.readTree(response);
     }
   }
 
@@ -105,12 +86,13 @@ final class DeviceSession implements AutoCloseable {
   private InputStream openResponse(
       String method, String path, @Nullable Object body, Duration serverWait) throws IOException {
     HttpResponse<InputStream> response =
-        client.exchangeRequest(
-            method, path, body, serverWait, HttpResponse.BodyHandlers.ofInputStream());
+        getClient()
+            .exchangeRequest(
+                method, path, body, serverWait, HttpResponse.BodyHandlers.ofInputStream());
     if (response.statusCode() / 100 == 2) {
       return response.body();
     }
-    throw new ApiException(JSON.readTree(response.body()));
+    throw new ApiException(Json.MAPPER.readTree(response.body()));
   }
 
   JsonNode awaitStatus(String groupId, String condition, Duration timeout) throws IOException {
@@ -128,7 +110,8 @@ final class DeviceSession implements AutoCloseable {
                 .valueStream()
                 .map(
                     id ->
-                        JSON.createObjectNode()
+                        Json.MAPPER
+                            .createObjectNode()
                             .put("group_id", id.asText())
                             .put("state", UNREADABLE_STATE)))
         .toList();
@@ -155,9 +138,22 @@ final class DeviceSession implements AutoCloseable {
 
   @Override
   public void close() {
-    if (embedded != null) {
-      embedded.server().close();
-      embedded.device().close();
+    if (embeddedServer != null) {
+      embeddedServer.close();
     }
+    if (embeddedDevice != null) {
+      embeddedDevice.close();
+    }
+  }
+
+  /** The server starts with the first request, because it takes longer to load than a join. */
+  private ApiClient getClient() {
+    if (client == null) {
+      ApiToken token = ApiToken.generate();
+      InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+      embeddedServer = new ApiServer(address, token, Map.of("", requireNonNull(embeddedDevice)));
+      client = new ApiClient(embeddedServer.getLocalUrl(), token.getSecret());
+    }
+    return client;
   }
 }

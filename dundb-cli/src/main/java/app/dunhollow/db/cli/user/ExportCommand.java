@@ -41,10 +41,7 @@ public final class ExportCommand extends DeviceCommand {
       long byteCount = Files.size(Files.move(partialFile, sqliteFile));
       PrivateFiles.syncDirectory(outputDirectory);
       printResult(
-          DeviceSession.JSON
-              .createObjectNode()
-              .put("file", sqliteFile.toString())
-              .put("bytes", byteCount),
+          Json.MAPPER.createObjectNode().put("file", sqliteFile.toString()).put("bytes", byteCount),
           "Wrote " + byteCount + " bytes to " + sqliteFile);
     } finally {
       Files.deleteIfExists(partialFile);

@@ -51,7 +51,7 @@ public final class InviteCommand extends DeviceCommand {
   void runCommand(DeviceSession session) throws IOException {
     String groupId = group.selectGroupId(session);
     JsonNode options =
-        DeviceSession.JSON
+        Json.MAPPER
             .createObjectNode()
             .put("role", role.name())
             .put("expires_in_seconds", expiresInSeconds)

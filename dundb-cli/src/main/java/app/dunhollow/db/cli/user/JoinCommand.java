@@ -5,13 +5,11 @@ import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.cli.ExitCode;
 import app.dunhollow.db.cli.TerminalText;
 import app.dunhollow.db.server.command.TextInput;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
@@ -46,20 +44,18 @@ public final class JoinCommand extends DeviceCommand {
 
   @Override
   void runCommand(DeviceSession session) throws IOException {
-    JsonNode pending =
-        session.sendRequest("POST", "/v1/joins", Map.of("invitation", readInvitation()));
-    JsonNode status = followProgress(session, pending);
-    printResult(status, status.path("group_id").asText());
-    String state = status.path("state").asText();
-    String reason =
-        status.hasNonNull("last_error") ? " (" + StatusCommand.formatError(status) + ")" : "";
-    if (isJoining(status)) {
+    JoinProgress.Source source = JoinProgress.startJoin(session, readInvitation());
+    JoinProgress progress = followProgress(source);
+    getOut().println(isJson() ? source.readStatus().toString() : progress.groupId());
+    GroupState state = progress.state();
+    String reason = progress.error() == null ? "" : " (" + progress.error() + ")";
+    if (state.isJoining()) {
       throw new CommandException(
           ExitCode.RETRYABLE,
           "No progress for %d s in state %s%s; not yet synced. The join resumes at the next join, sync or node"
               .formatted(timeoutSeconds, state, reason));
     }
-    if (Set.of("REJECTED", "REMOVED").contains(state)) {
+    if (state == GroupState.REJECTED || state == GroupState.REMOVED) {
       throw new CommandException(
           ExitCode.PERMISSION_DENIED, "The join ended in state " + state + reason);
     }
@@ -75,57 +71,50 @@ public final class JoinCommand extends DeviceCommand {
     return TextInput.readStream(System.in, "Standard input");
   }
 
-  private JsonNode followProgress(DeviceSession session, JsonNode initialStatus)
-      throws IOException {
-    JsonNode status = initialStatus;
-    Set<JsonNode> printedErrors = new HashSet<>();
+  private JoinProgress followProgress(JoinProgress.Source source) throws IOException {
+    JoinProgress progress = source.awaitWritable(Duration.ZERO);
+    Set<String> printedErrors = new HashSet<>();
     long progressNanos = System.nanoTime();
-    printProgress(status, true);
-    while (isJoining(status)
+    printProgress(progress, true);
+    while (progress.state().isJoining()
         && System.nanoTime() - progressNanos < TimeUnit.SECONDS.toNanos(timeoutSeconds)) {
-      JsonNode previous = status;
-      status = session.awaitStatus(status.path("group_id").asText(), "writable", REFRESH_INTERVAL);
-      boolean stateChanged = !status.path("state").equals(previous.path("state"));
-      if (status.hasNonNull("last_error")
-          && isJoining(status)
-          && printedErrors.add(status.path("last_error"))) {
-        getErr()
-            .println(
-                (TerminalText.isInteractive() ? "\n" : "") + StatusCommand.formatError(status));
+      JoinProgress previous = progress;
+      progress = source.awaitWritable(REFRESH_INTERVAL);
+      boolean stateChanged = progress.state() != previous.state();
+      if (progress.error() != null
+          && progress.state().isJoining()
+          && printedErrors.add(progress.error())) {
+        getErr().println((TerminalText.isInteractive() ? "\n" : "") + progress.error());
       }
-      if (stateChanged || !status.path("bytes_received").equals(previous.path("bytes_received"))) {
+      if (stateChanged || progress.receivedBytes() != previous.receivedBytes()) {
         progressNanos = System.nanoTime();
-        printProgress(status, stateChanged);
+        printProgress(progress, stateChanged);
       }
     }
     if (TerminalText.isInteractive()) {
       getErr().println();
     }
-    return status;
+    return progress;
   }
 
   /** Redraws one line on a terminal; elsewhere prints one line per state. */
-  private void printProgress(JsonNode status, boolean stateChanged) {
-    long receivedBytes = status.path("bytes_received").asLong();
-    long totalBytes = status.path("bytes_total").asLong();
+  private void printProgress(JoinProgress progress, boolean stateChanged) {
+    long receivedBytes = progress.receivedBytes();
+    long totalBytes = progress.totalBytes();
     int filledWidth =
         totalBytes == 0 ? 0 : (int) Math.min(BAR_WIDTH, BAR_WIDTH * receivedBytes / totalBytes);
     String line =
-        "[%s%s] %d/%s kB %-24s"
+        "[%s%s] %s/%s kB %-24s"
             .formatted(
                 "#".repeat(filledWidth),
                 ".".repeat(BAR_WIDTH - filledWidth),
                 receivedBytes / 1000,
                 totalBytes == 0 ? "?" : Long.toString(totalBytes / 1000),
-                status.path("state").asText());
+                progress.state());
     if (TerminalText.isInteractive()) {
       getErr().append('\r').append(line).flush();
     } else if (stateChanged) {
       getErr().println(line.strip());
     }
-  }
-
-  private static boolean isJoining(JsonNode status) {
-    return GroupState.valueOf(status.path("state").asText()).isJoining();
   }
 }

@@ -28,7 +28,7 @@ record ResultPrinter(PrintWriter output, boolean json) {
         new InputStreamReader(response, UTF_8).transferTo(output);
         output.println();
       } else {
-        printTables(DeviceSession.JSON.createParser(response));
+        printTables(Json.MAPPER.createParser(response));
       }
     }
   }
@@ -40,7 +40,7 @@ record ResultPrinter(PrintWriter output, boolean json) {
       return;
     }
     try (response) {
-      for (JsonNode result : DeviceSession.JSON.readTree(response).path("results")) {
+      for (JsonNode result : Json.MAPPER.readTree(response).path("results")) {
         output.println(((ObjectNode) result).retain("columns", "rows"));
       }
     }

@@ -24,7 +24,7 @@ public final class StatusCommand extends DeviceCommand {
       session.checkReadable(selected);
     }
     printResult(
-        DeviceSession.JSON.valueToTree(Map.of("groups", groups)),
+        Json.MAPPER.valueToTree(Map.of("groups", groups)),
         groups.isEmpty()
             ? "No groups."
             : groups.stream().map(StatusCommand::formatStatus).collect(Collectors.joining("\n\n")));
