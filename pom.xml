@@ -16,6 +16,7 @@
   </licenses>
 
   <modules>
+    <module>dundb-build</module>
     <module>dundb-core</module>
     <module>dundb-replication</module>
     <module>dundb-tables</module>
@@ -41,6 +42,7 @@
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.*</errorprone.options>
     <!-- Tests end before the optimizing compiler pays off. See journal/build-time.md. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=128m -XX:+UseSerialGC</test.jvm.options>
+    <module.jar>${project.build.directory}/${project.build.finalName}.jar</module.jar>
     <!-- One test JVM per two cores. -->
     <forkCount>0.75C</forkCount>
   </properties>
@@ -194,6 +196,12 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <!-- Only dundb-core's jar embeds it, and tests also run before that jar exists. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcprov-jdk18on</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
@@ -225,6 +233,8 @@
         <plugin>
           <artifactId>maven-compiler-plugin</artifactId>
           <version>3.14.1</version>
+          <!-- The default links each concatenation at run time. See journal/process-start.md. -->
+          <configuration><compilerArgument>-XDstringConcat=inline</compilerArgument></configuration>
         </plugin>
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
@@ -259,6 +269,34 @@
           <executions>
             <execution>
               <goals><goal>generate</goal></goals>
+            </execution>
+          </executions>
+        </plugin>
+        <!-- Rewrites a module's jar for a quick start. See journal/process-start.md. -->
+        <plugin>
+          <groupId>org.codehaus.mojo</groupId>
+          <artifactId>exec-maven-plugin</artifactId>
+          <version>3.6.4</version>
+          <configuration>
+            <includePluginDependencies>true</includePluginDependencies>
+            <includeProjectDependencies>false</includeProjectDependencies>
+          </configuration>
+          <dependencies>
+            <dependency>
+              <groupId>app.dunhollow</groupId>
+              <artifactId>dundb-build</artifactId>
+              <version>${project.version}</version>
+            </dependency>
+          </dependencies>
+          <executions>
+            <execution>
+              <id>optimize-jar</id>
+              <phase>package</phase>
+              <goals><goal>java</goal></goals>
+              <configuration>
+                <mainClass>app.dunhollow.db.build.JarOptimizer</mainClass>
+                <arguments><argument>${module.jar}</argument></arguments>
+              </configuration>
             </execution>
           </executions>
         </plugin>

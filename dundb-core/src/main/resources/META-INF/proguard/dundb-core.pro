@@ -3,4 +3,4 @@
 -keepclassmembers class app.dunhollow.db.** extends com.google.protobuf.GeneratedMessageLite { <fields>; }
 # Annotations, and optional parts of the libraries that Android lacks.
 -dontwarn org.jspecify.annotations.**
--dontwarn org.bouncycastle.**
+-dontwarn app.dunhollow.bouncycastle.**

@@ -3,6 +3,7 @@ package app.dunhollow.db;
 import app.dunhollow.db.internal.Arguments;
 import app.dunhollow.db.internal.DefaultDevice;
 import app.dunhollow.db.internal.DeviceOptions;
+import app.dunhollow.db.internal.startup.Preloader;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.nio.file.Path;
@@ -126,6 +127,7 @@ public final class DeviceBuilder {
    *     directory is in use, or the directory has an unknown format version
    */
   public Device open() {
+    Preloader.startOnce();
     return new DefaultDevice(options);
   }
 }

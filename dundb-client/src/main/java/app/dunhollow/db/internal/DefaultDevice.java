@@ -12,11 +12,13 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ResourceStack;
+import app.dunhollow.db.core.runtime.SpeculativeTask;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.DeviceKeys;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
+import app.dunhollow.db.internal.startup.Preloader;
 import app.dunhollow.db.internal.transfer.DatabaseImporter;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
@@ -25,7 +27,6 @@ import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.RecoveryKey;
 import app.dunhollow.db.replication.membership.Founding;
-import app.dunhollow.db.tables.NativeLibraries;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ public final class DefaultDevice implements Device {
       executors =
           new CallbackExecutors(
               threadPools::executeCallback, threadPools.getScheduler(), options.listenerExecutor);
+      SpeculativeTask<?> libraries =
+          Preloader.loadLibraries(
+              directory.getPath().resolve("native"), threadPools.getScheduler());
+      // After a failure, the extraction must end before the directory is unlocked.
+      resources.addResource(libraries::awaitEnd);
       Environment environment = Environment.forProduction(threadPools.getScheduler());
       Identity identity =
           DeviceKeys.loadIdentity(directory.getPath(), options.keyStore, environment.random());
@@ -84,7 +90,7 @@ public final class DefaultDevice implements Device {
               (key, address) -> new DeviceNetwork(options, address, key, keys.listAliases(key)));
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
-      NativeLibraries.loadLibraries(directory.getPath().resolve("native"));
+      libraries.getResult();
       registry = new GroupRegistry(machine, keys, files, executors, options.fleet);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);

@@ -14,9 +14,11 @@ import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.channel.EarlyStream;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.join.EarlyJoinRequest;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import java.io.IOException;
@@ -132,7 +134,7 @@ final class GroupRegistry {
       prepareRejoin(invitation.getGroupId());
       group = findGroup(invitation.getGroupId());
       if (group == null) {
-        return addGroup(invitation.getGroupId(), engine -> engine.joinGroup(invitation));
+        return joinNewGroup(invitation);
       }
     }
     group.getEngine().joinGroup(invitation);
@@ -266,6 +268,17 @@ final class GroupRegistry {
       throw e;
     }
     groups.put(groupId, group);
+  }
+
+  private DefaultGroup joinNewGroup(Invitation invitation) {
+    EarlyStream request = EarlyJoinRequest.sendRequest(machine, invitation);
+    try {
+      return addGroup(invitation.getGroupId(), engine -> engine.joinGroup(invitation, request));
+    } finally {
+      if (request != null) {
+        request.closeIfUnused();
+      }
+    }
   }
 
   private DefaultGroup addGroup(GroupId groupId, Consumer<GroupEngine> initializer) {

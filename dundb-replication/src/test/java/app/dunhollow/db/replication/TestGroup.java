@@ -108,10 +108,16 @@ public final class TestGroup {
 
   /** Starts a new device that has redeemed {@code invitation}. */
   public TestMachine startJoin(Invitation invitation) {
-    TestMachine joiner = createMachine(Identity.generate(random), false);
-    joiner.start();
+    TestMachine joiner = startDevice();
     joiner.replica.join(invitation);
     return joiner;
+  }
+
+  /** Starts a device that has not begun a join. */
+  public TestMachine startDevice() {
+    TestMachine device = createMachine(Identity.generate(random), false);
+    device.start();
+    return device;
   }
 
   /** Adds synced writers that the founder invited. */

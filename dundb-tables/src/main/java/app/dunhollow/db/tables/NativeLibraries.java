@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.sqlite.SQLiteConfig;
 import org.sqlite.core.NativeDB;
 import org.sqlite.util.LibraryLoaderUtil;
 
@@ -42,11 +44,17 @@ public final class NativeLibraries {
     }
   }
 
+  /** Loads the driver's locale data, which its first connection needs. Needs no native library. */
+  public static void initializeDriver() {
+    var unused = new SQLiteConfig();
+  }
+
   private static boolean loadZstd(Path directory) {
     if (!Native.isLoaded() && System.getProperty("ZstdNativePath") == null) {
       String resource =
-          String.format(
-              "/%s/%s/%s",
+          String.join(
+              "/",
+              "",
               System.getProperty("os.name").toLowerCase(Locale.ROOT),
               System.getProperty("os.arch"),
               System.mapLibraryName("zstd-jni-" + ZstdVersion.VERSION));
@@ -67,8 +75,7 @@ public final class NativeLibraries {
   private static boolean loadSqlite(Path directory) throws Exception {
     String name = LibraryLoaderUtil.getNativeLibName();
     if (System.getProperty(SQLITE_PATH_PROPERTY) != null
-        || extractLibrary(
-                LibraryLoaderUtil.getNativeLibResourcePath() + "/" + name, directory.resolve(name))
+        || extractLibrary(getSqliteResourceDirectory() + "/" + name, directory.resolve(name))
             == null) {
       return NativeDB.load();
     }
@@ -78,6 +85,18 @@ public final class NativeLibraries {
     } finally {
       System.clearProperty(SQLITE_PATH_PROPERTY);
     }
+  }
+
+  /**
+   * The driver's own detection starts a process and resolves every mapped file. It is still used on
+   * the less common platforms, and if the library that is selected here does not load.
+   */
+  private static String getSqliteResourceDirectory() {
+    String architecture = System.getProperty("os.arch").replace("amd64", "x86_64");
+    return (architecture.equals("x86_64") || architecture.equals("aarch64"))
+            && Files.notExists(Paths.get("/lib/ld-musl-" + architecture + ".so.1"))
+        ? "/org/sqlite/native/Linux/" + architecture
+        : LibraryLoaderUtil.getNativeLibResourcePath();
   }
 
   /** Returns the absolute path of {@code file} once it equals {@code resource}, or else null. */
@@ -91,7 +110,7 @@ public final class NativeLibraries {
       if (input == null) {
         return null;
       }
-      byte[] content = ByteString.readFrom(input).toByteArray();
+      byte[] content = readContent(input);
       if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
         PrivateFiles.createDirectories(file.resolveSibling(""));
         PrivateFiles.writeAtomically(file, content);
@@ -101,6 +120,11 @@ public final class NativeLibraries {
       LOG.warn("Cannot extract {}: {}", file, e.toString());
       return null;
     }
+  }
+
+  /** A jar's stream knows its length, and inflates much faster into one large buffer. */
+  private static byte[] readContent(InputStream input) throws IOException {
+    return ByteString.readFrom(input, Math.max(1, input.available())).toByteArray();
   }
 
   private static void loadLibrary(String name, Callable<Boolean> loader) {

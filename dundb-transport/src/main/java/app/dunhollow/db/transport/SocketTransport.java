@@ -196,9 +196,8 @@ public final class SocketTransport implements AutoCloseable {
       return this;
     }
 
-    /** Binds the listen address, if there is one. Opening early speeds up a JVM's first dial. */
+    /** Binds the listen address, if there is one. */
     public SocketTransport open() {
-      WarmUp.startOnce(identity);
       TransportThreads threads = TransportThreads.acquire();
       try {
         return new SocketTransport(this, threads);

@@ -21,6 +21,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.EarlyStream;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
@@ -165,7 +166,12 @@ public final class GroupEngine {
 
   /** Stores the pending join and starts it. Idempotent. */
   public void joinGroup(Invitation invitation) {
-    lock.runExclusively(() -> replica.join(invitation));
+    joinGroup(invitation, null);
+  }
+
+  /** Continues {@code earlyRequest}, if there is one, instead of sending the first request. */
+  public void joinGroup(Invitation invitation, @Nullable EarlyStream earlyRequest) {
+    lock.runExclusively(() -> replica.join(invitation, earlyRequest));
   }
 
   /** Begins a transaction, which owns the group's executor until any thread ends it. */

@@ -29,6 +29,14 @@ public final class SpeculativeTask<T> {
     return Futures.awaitResult(result);
   }
 
+  /** Returns once the computation has ended, also by a failure, or can no longer start. */
+  public void awaitEnd() {
+    if (!started.getAndSet(true)) {
+      result.cancel(false);
+    }
+    result.handle((value, failure) -> value).join();
+  }
+
   private void computeOnce() {
     if (!started.getAndSet(true)) {
       try {

@@ -92,19 +92,13 @@ public final class Channel implements StreamListener {
     featuresAnnounced = true;
     attach(
         newTable,
-        newTable
-            .getState()
-            .getMachine()
-            .network()
-            .openStream(
-                peer.endpoint(),
-                peer.priority(),
-                () ->
-                    OpeningMessage.encode(
-                        groupId,
-                        tracker.addRequest(
-                            message.get().toBuilder().setFeatures(features).build())),
-                this));
+        newTable.openStream(
+            peer,
+            () ->
+                OpeningMessage.encode(
+                    groupId,
+                    tracker.addRequest(message.get().toBuilder().setFeatures(features).build())),
+            this));
   }
 
   public void attach(ChannelTable newTable, PeerStream newStream) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.channel;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -13,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The open channels of one group. */
 public final class ChannelTable {
@@ -36,6 +38,7 @@ public final class ChannelTable {
   private final List<Channel> channelsWithHeldMessages = new ArrayList<>();
   private volatile long exchangeNumber;
   private long uncommittedBytes;
+  private @Nullable EarlyStream earlyStream;
 
   public ChannelTable(
       ReplicaState state,
@@ -57,6 +60,23 @@ public final class ChannelTable {
     channel.setHandler(handler);
     channel.dial(this, peer, openingMessage);
     return channel;
+  }
+
+  /** Lets the next dial adopt {@code stream}. */
+  public void offerStream(@Nullable EarlyStream stream) {
+    earlyStream = stream;
+  }
+
+  PeerStream openStream(Candidate peer, Supplier<ByteString> openingMessage, Channel channel) {
+    PeerStream adopted =
+        earlyStream == null ? null : earlyStream.adoptStream(peer, openingMessage, channel);
+    earlyStream = null;
+    return adopted != null
+        ? adopted
+        : state
+            .getMachine()
+            .network()
+            .openStream(peer.endpoint(), peer.priority(), openingMessage, channel);
   }
 
   public Set<Channel> getOpen() {

@@ -16,6 +16,8 @@ import app.dunhollow.db.replication.LocalCommit;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.ChannelTable;
+import app.dunhollow.db.replication.channel.EarlyStream;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -178,6 +180,19 @@ public final class Replica {
       getDeviceEngine().beginJoin(invitation);
     }
     flush();
+  }
+
+  /**
+   * Like {@link #join(Invitation)}, after {@code EarlyJoinRequest} has returned {@code request}.
+   */
+  public void join(Invitation invitation, @Nullable EarlyStream request) {
+    ChannelTable channels = loop.getEngine().channels;
+    channels.offerStream(request);
+    try {
+      join(invitation);
+    } finally {
+      channels.offerStream(null);
+    }
   }
 
   /** Throws unless the gate is open and this device is a writer. */

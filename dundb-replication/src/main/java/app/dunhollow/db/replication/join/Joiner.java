@@ -380,9 +380,12 @@ public final class Joiner {
     return candidates.stream().anyMatch(candidate -> candidate.id().equals(donor));
   }
 
+  static boolean isDialable(Endpoint donor, MachineId self) {
+    return !donor.id().equals(self) && !donor.addresses().isEmpty();
+  }
+
   private void addCandidate(Endpoint donor) {
-    if (!donor.id().equals(state.getSelf())
-        && !donor.addresses().isEmpty()
+    if (isDialable(donor, state.getSelf())
         && candidates.size() < MAX_CANDIDATES
         && !isCandidate(donor.id())) {
       candidates.add(donor);

@@ -1,8 +1,8 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.core.crypto.AgreementKeys;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.crypto.PublicKeyEncryption;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
@@ -10,16 +10,9 @@ import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.membership.wire.SealedKey;
 import app.dunhollow.db.replication.membership.wire.WrappedKey;
 import com.google.protobuf.ByteString;
-import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Random;
-import org.bouncycastle.crypto.AsymmetricCipherKeyPair;
-import org.bouncycastle.crypto.InvalidCipherTextException;
-import org.bouncycastle.crypto.hpke.HPKE;
-import org.bouncycastle.crypto.hpke.HPKEContextWithEncapsulation;
-import org.bouncycastle.crypto.params.X25519PrivateKeyParameters;
-import org.bouncycastle.crypto.params.X25519PublicKeyParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +23,8 @@ import org.jspecify.annotations.Nullable;
 public final class ContentKey {
   public static final int ID_LENGTH = 8;
 
-  private static final int ENCAPSULATION_LENGTH = X25519PublicKeyParameters.KEY_SIZE;
-  private static final int SHARE_LENGTH = ENCAPSULATION_LENGTH + SymmetricKey.LENGTH + 16;
-  private static final byte[] HPKE_INFO = "dundb/content-key".getBytes(StandardCharsets.UTF_8);
+  private static final PublicKeyEncryption ENCRYPTION =
+      new PublicKeyEncryption("dundb/content-key");
 
   private final SymmetricKey key;
   private final ByteString id;
@@ -49,24 +41,7 @@ public final class ContentKey {
   /** Returns the key in {@code share}, or null if the share does not contain {@code keyId}. */
   public static @Nullable ContentKey openShare(
       ByteString keyId, SealedKey share, Identity recipient) {
-    ByteString sealed = share.getCiphertext();
-    if (sealed.size() != SHARE_LENGTH) {
-      return null;
-    }
-    AsymmetricCipherKeyPair keyPair =
-        new AsymmetricCipherKeyPair(
-            derivePublicKey(recipient.getId()),
-            new X25519PrivateKeyParameters(AgreementKeys.derivePrivateKey(recipient)));
-    try {
-      byte[] secret =
-          createSuite()
-              .setupBaseR(
-                  sealed.substring(0, ENCAPSULATION_LENGTH).toByteArray(), keyPair, HPKE_INFO)
-              .open(keyId.toByteArray(), sealed.substring(ENCAPSULATION_LENGTH).toByteArray());
-      return matchId(keyId, Bytes.wrap(secret));
-    } catch (InvalidCipherTextException | IllegalStateException e) {
-      return null;
-    }
+    return matchId(keyId, ENCRYPTION.open(recipient, share.getCiphertext(), keyId));
   }
 
   public ByteString getId() {
@@ -110,23 +85,10 @@ public final class ContentKey {
   }
 
   private ByteString sealTo(MachineId recipient, Random random) {
-    X25519PrivateKeyParameters ephemeral =
-        new X25519PrivateKeyParameters(
-            Bytes.generateRandom(random, X25519PrivateKeyParameters.KEY_SIZE).toByteArray());
-    try {
-      HPKEContextWithEncapsulation context =
-          createSuite()
-              .setupBaseS(
-                  derivePublicKey(recipient),
-                  HPKE_INFO,
-                  new AsymmetricCipherKeyPair(ephemeral.generatePublicKey(), ephemeral));
-      return Bytes.wrap(context.getEncapsulation())
-          .concat(Bytes.wrap(context.seal(id.toByteArray(), key.getSecret().toByteArray())));
-    } catch (InvalidCipherTextException | IllegalStateException e) {
-      // X25519 refuses a public key of small order. Such a recipient gets an empty share, because
-      // a failure here would let any member block key rotation with a crafted invitation.
-      return ByteString.EMPTY;
-    }
+    ByteString sealed = ENCRYPTION.seal(recipient, key.getSecret(), id, random);
+    // X25519 refuses a public key of small order. Such a recipient gets an empty share, because
+    // a failure here would let any member block key rotation with a crafted invitation.
+    return sealed == null ? ByteString.EMPTY : sealed;
   }
 
   private static @Nullable ContentKey matchId(ByteString expectedId, @Nullable ByteString secret) {
@@ -135,14 +97,5 @@ public final class ContentKey {
     }
     ContentKey candidate = new ContentKey(secret);
     return candidate.id.equals(expectedId) ? candidate : null;
-  }
-
-  private static X25519PublicKeyParameters derivePublicKey(MachineId machine) {
-    return new X25519PublicKeyParameters(AgreementKeys.derivePublicKey(machine));
-  }
-
-  private static HPKE createSuite() {
-    return new HPKE(
-        HPKE.mode_base, HPKE.kem_X25519_SHA256, HPKE.kdf_HKDF_SHA256, HPKE.aead_AES_GCM256);
   }
 }

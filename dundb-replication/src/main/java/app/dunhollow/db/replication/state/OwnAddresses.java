@@ -4,6 +4,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,12 +21,19 @@ public final class OwnAddresses {
 
   /** Returns the configured addresses, and the relays that the device's invitations named. */
   public static List<Address> listAddresses(Machine machine, ReplicaState state) {
+    return listAddresses(
+        machine, state.getInvitationDonors().listRelays(), state.getGate().getInvitations());
+  }
+
+  /** Returns the configured addresses, {@code relays}, and the relays of {@code invitations}. */
+  public static List<Address> listAddresses(
+      Machine machine, Collection<Address> relays, List<Invitation> invitations) {
     Set<Address> addresses = new LinkedHashSet<>(machine.network().getLocalAddresses());
     machine.keys().stream()
         .filter(key -> key.getIdentity().getId().equals(machine.identity().getId()))
         .forEach(key -> addresses.addAll(key.getConfiguredAddresses()));
-    addresses.addAll(state.getInvitationDonors().listRelays());
-    for (Invitation invitation : state.getGate().getInvitations()) {
+    addresses.addAll(relays);
+    for (Invitation invitation : invitations) {
       invitation
           .getDonors()
           .forEach(
