@@ -64,6 +64,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Membership and security
 
+- [Two releases in one group](feature-levels.md)
 - [Keeping deleted values from later members](deleted-values.md)
 - [Deleting a group](group-deletion.md)
 - [Closing invitations that have ended](invitation-closure.md)
