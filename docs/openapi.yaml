@@ -235,6 +235,47 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Commit'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/migrations:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: listMigrations
+      summary: List the names of the group's migrations, oldest first.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [migrations]
+                properties:
+                  migrations: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: migrate
+      summary: Run a named migration, with the effect of one run however many devices run it.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name, statements]
+              properties:
+                name: {type: string, minLength: 1, maxLength: 255}
+                statements: {type: array, items: {$ref: '#/components/schemas/Statement'}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [applied]
+                properties:
+                  applied: {type: boolean, description: "False if the group already had the migration."}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{group_id}/last-change:
     parameters:
       - {name: group_id, in: path, required: true, schema: {type: string}}

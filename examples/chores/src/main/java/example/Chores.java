@@ -1,6 +1,5 @@
 package example;
 
-import app.dunhollow.db.Transaction;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
@@ -15,26 +14,15 @@ import java.util.Scanner;
 /** A shared list of chores in the terminal. */
 public final class Chores {
   private static final String HELP = "Commands: add TITLE, done TITLE, find WORD, invite, quit";
-  private static final String MIGRATIONS_TABLE = "CREATE TABLE IF NOT EXISTS migrations (number INTEGER PRIMARY KEY)";
   private static final List<String> SCHEMA =
       List.of(
           """
           CREATE TABLE chores (
             id TEXT PRIMARY KEY DEFAULT (uuid()),
             title TEXT NOT NULL CHECK (title <> ''),
-            is_done INTEGER NOT NULL DEFAULT 0)""",
-          "CREATE VIRTUAL TABLE search USING fts5(title, content=chores)",
-          MIGRATIONS_TABLE);
-
-  /** The first release created its table with {@code ensureSchema}, and recorded no migration. */
-  private static final List<String> MIGRATIONS =
-      List.of(
-          """
-          CREATE TABLE IF NOT EXISTS chores (
-            id TEXT PRIMARY KEY DEFAULT (uuid()),
-            title TEXT NOT NULL CHECK (title <> ''),
-            done INTEGER NOT NULL DEFAULT 0)""",
-          "ALTER TABLE chores RENAME COLUMN done TO is_done");
+            is_done INTEGER NOT NULL DEFAULT 0,
+            is_urgent INTEGER NOT NULL DEFAULT 0)""",
+          "CREATE VIRTUAL TABLE search USING fts5(title, content=chores)");
 
   public static void main(String[] arguments) {
     if (arguments.length < 2) {
@@ -48,9 +36,9 @@ public final class Chores {
         System.err.println("Cannot write: " + status.state() + ", " + status.lastError());
         return;
       }
-      group.runTransaction(Chores::runMigrations);
- group.ensureSchema(SCHEMA);
-      group.watchQuery("SELECT title FROM chores WHERE NOT is_done ORDER BY title", result -> printTitles("To do", result));
+      runMigrations(group);
+      group.ensureSchema(SCHEMA);
+      group.watchQuery("SELECT title FROM chores WHERE NOT is_done ORDER BY is_urgent DESC, title", result -> printTitles("To do", result));
       readCommands(group);
     }
   }
@@ -60,14 +48,24 @@ public final class Chores {
     return groups.isEmpty() ? device.createGroup("Chores", List.of()) : groups.get(0);
   }
 
-  /** Several devices can run a migration at once, and older releases keep their column names. */
-  private static void runMigrations(Transaction transaction) {
-    transaction.execute(MIGRATIONS_TABLE);
-    for (int number = 0; number < MIGRATIONS.size(); number++) {
-      if (transaction.execute("INSERT OR IGNORE INTO migrations VALUES (?)", number).changedRowCount() > 0) {
-        transaction.execute(MIGRATIONS.get(number));
-      }
-    }
+  /** Any number of devices can run a migration, also offline, and older releases keep their columns. */
+  private static void runMigrations(Group group) {
+    // A group of an earlier release has this table, but no named migration.
+    group.migrate(
+        "create-chores",
+        """
+        CREATE TABLE IF NOT EXISTS chores (
+          id TEXT PRIMARY KEY DEFAULT (uuid()),
+          title TEXT NOT NULL CHECK (title <> ''),
+          done INTEGER NOT NULL DEFAULT 0)""");
+    // An earlier release ran the rename itself, and recorded it in the table migrations.
+    boolean isRenamed = group.getTableNames().contains("migrations");
+    group.migrate("rename-done", isRenamed ? "" : "ALTER TABLE chores RENAME COLUMN done TO is_done");
+    group.migrate(
+        "add-priority",
+        """
+        ALTER TABLE chores ADD COLUMN is_urgent INTEGER NOT NULL DEFAULT 0;
+        UPDATE chores SET is_urgent = title LIKE '%!'""");
   }
 
   private static GroupStatus waitForJoin(Group group) {
@@ -84,10 +82,10 @@ public final class Chores {
       String title = words.length > 1 ? words[1] : "";
       try {
         switch (words[0]) {
-          case "add" -> group.execute("INSERT INTO chores (title) VALUES (?)", title);
+          case "add" -> group.execute("INSERT INTO chores (title, is_urgent) VALUES (?, ?)", title, title.endsWith("!"));
           case "done" -> group.execute("UPDATE chores SET is_done = 1 WHERE title = ?", title);
           case "find" -> printMatches(group, title);
- case "invite" -> System.out.println("Invitation: " + group.createInvitation().text());
+          case "invite" -> System.out.println("Invitation: " + group.createInvitation().text());
           case "quit" -> {
             return;
           }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param kind {@code OVERWRITTEN} or {@code DELETED} for lost values, {@code DUPLICATE} for a row
  *     that violates UNIQUE, {@code CHECK_FAILED} for a counter that has merged past its CHECK,
  *     {@code CYCLE} for a row that is its own ancestor, {@code ORPHAN} for a row without its
- *     parent, {@code TABLE_RENAMED}, {@code TABLE_DROPPED} or {@code INVALID_COMMIT}
+ *     parent, {@code MIGRATION_FAILED} for a late row that a named migration could not convert,
+ *     {@code TABLE_RENAMED}, {@code TABLE_DROPPED} or {@code INVALID_COMMIT}
  * @param table the affected table
  * @param primaryKey the affected row; empty if the conflict concerns the whole table
  * @param lostValues this device's values that lost, by column

@@ -3,6 +3,7 @@ package app.dunhollow.db;
 import app.dunhollow.db.error.DunDbException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -115,6 +116,33 @@ public interface Group {
    * @param schema CREATE statements, one per element
    */
   Commit ensureSchema(List<String> schema);
+
+  /**
+   * Runs {@code statements} as one transaction, unless the group has the migration {@code name}.
+   * The effect is that of one run, however many devices run it, also offline: rows and edits that
+   * arrive later are migrated then, and no result replaces a later edit.
+   *
+   * <p>Call it at every start for each of this app version's migrations, in order, and then call
+   * {@link #ensureSchema}. Until an app has called a migration, it keeps the columns that the
+   * migration converts.
+   *
+   * @param statements schema changes, and INSERT, UPDATE and DELETE statements that are
+   *     deterministic functions of one row
+   * @return false if the migration had already run
+   * @throws app.dunhollow.db.error.UnsupportedSchemaException for a statement with a join, an
+   *     aggregate, the time or randomness
+   */
+  boolean migrate(String name, List<SqlStatement> statements);
+
+  /** Like {@link #migrate(String, List)}, for statements that semicolons separate. */
+  default boolean migrate(String name, String script) {
+    List<SqlStatement> statements = new ArrayList<>();
+    SqlStatement.splitScript(script).forEach(sql -> statements.add(SqlStatement.of(sql)));
+    return migrate(name, statements);
+  }
+
+  /** Returns the names of the group's migrations, oldest first; partial during a join. */
+  List<String> getMigrationNames();
 
   /**
    * Adds default rows, except those that any device has ever written or deleted.

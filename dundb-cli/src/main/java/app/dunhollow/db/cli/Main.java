@@ -13,6 +13,7 @@ import app.dunhollow.db.cli.user.ImportCommand;
 import app.dunhollow.db.cli.user.InviteCommand;
 import app.dunhollow.db.cli.user.JoinCommand;
 import app.dunhollow.db.cli.user.MembersCommand;
+import app.dunhollow.db.cli.user.MigrateCommand;
 import app.dunhollow.db.cli.user.RecoveryCommand;
 import app.dunhollow.db.cli.user.SqlCommand;
 import app.dunhollow.db.cli.user.StatusCommand;
@@ -53,6 +54,7 @@ public final class Main {
           MembersCommand.class,
           RecoveryCommand.class,
           SqlCommand.class,
+          MigrateCommand.class,
           SyncCommand.class,
           ImportCommand.class,
           ExportCommand.class,

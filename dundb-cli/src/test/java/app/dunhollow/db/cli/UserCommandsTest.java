@@ -67,6 +67,29 @@ class UserCommandsTest {
   }
 
   @Test
+  void migrateRunsEachFileOnce() throws IOException {
+    runOn("founder", "sql", "INSERT INTO chores VALUES ('a', 'Cook')").requireSuccess();
+    String first =
+        Files.writeString(
+                directory.resolve("1-shout.SQL"),
+                "\uFEFFBEGIN;\r\nUPDATE chores SET title = title || '!';\r\nCOMMIT;\r\n")
+            .toString();
+    String second =
+        Files.writeString(
+                directory.resolve("2-time.sql"), "-- Fails\nUPDATE chores SET title = date();")
+            .toString();
+
+    assertThat(runOn("founder", "migrate", first).requireSuccess().lines())
+        .containsExactly("1-shout: applied");
+    CommandResult repeated = runOn("founder", "migrate", first, second);
+    repeated.assertFailure(ExitCode.INVALID_INPUT, "2-time: line 2");
+    assertThat(repeated.output().lines()).containsExactly("1-shout: already applied");
+    assertThat(runOn("founder", "migrate").requireSuccess().lines()).containsExactly("1-shout");
+    assertThat(runOn("founder", "sql", "--json", "SELECT title FROM chores").requireSuccess())
+        .contains("\"Cook!\"");
+  }
+
+  @Test
   void scriptIsOneTransaction() {
     runOn(
             "founder",

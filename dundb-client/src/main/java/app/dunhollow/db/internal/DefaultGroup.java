@@ -184,6 +184,16 @@ final class DefaultGroup implements Group {
   }
 
   @Override
+  public boolean migrate(String name, List<SqlStatement> statements) {
+    return engine.runMigration(name, statements);
+  }
+
+  @Override
+  public List<String> getMigrationNames() {
+    return reader.getCatalog().getMigrations().listNames();
+  }
+
+  @Override
   public Commit seed(List<SqlStatement> inserts) {
     return awaitCommit(engine.runSetup(transaction -> inserts.forEach(transaction::seedRows)));
   }

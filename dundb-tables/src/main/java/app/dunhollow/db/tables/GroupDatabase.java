@@ -15,6 +15,7 @@ import app.dunhollow.db.tables.merge.ConflictLog;
 import app.dunhollow.db.tables.merge.CounterSessions;
 import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
+import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.OwnAuthors;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.merge.TableChanges;
@@ -259,6 +260,15 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return versions.getSessions();
   }
 
+  public MigrationBacklog getMigrationBacklog() {
+    return merger.getMigrationBacklog();
+  }
+
+  /** Returns whether a snapshot has delivered only some of its rows. */
+  public boolean isMergingSnapshot() {
+    return snapshotMerger != null && !snapshotMerger.hasEnded();
+  }
+
   public DropRetention getDropRetention() {
     return new DropRetention(store);
   }
@@ -389,6 +399,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
         name ->
             !name.startsWith(IdempotencyStore.RECORD_PREFIX)
                 && !name.equals(TableStore.OVERRIDE_PROPERTY)
+                && !name.equals(TableStore.CALLED_ORDINAL_PROPERTY)
                 && !name.equals(TableStore.LOCAL_REVISION_PROPERTY)
                 && !name.equals(TableStore.LOCAL_SCHEMA_PROPERTY));
   }

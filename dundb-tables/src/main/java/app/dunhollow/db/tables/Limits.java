@@ -62,6 +62,12 @@ public final class Limits {
 
   public static final int MAX_GENERATED_CHARACTERS = 8 * 1024;
 
+  /** For a stored data statement of a named migration, which must fit a definition as base64. */
+  public static final int MAX_RULE_BYTES = 45 * 1024;
+
+  /** For what such a statement derives from one source row. */
+  public static final int MAX_RULE_RESULT_ROWS = 10_000;
+
   /** For the primary keys in a change event. */
   public static final int MAX_EVENT_ROWS = 1_000;
 

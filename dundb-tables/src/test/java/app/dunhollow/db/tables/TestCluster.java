@@ -1,10 +1,13 @@
 package app.dunhollow.db.tables;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,6 +85,12 @@ final class TestCluster implements AutoCloseable {
     }
     receiver.database.commit(new TreeMap<>(Bytes.ORDER));
     receivedCommits.get(receiver).addAll(deliveries);
+  }
+
+  /** Gives {@code receiver} all that {@code sender} holds, as a snapshot. */
+  void installSnapshot(TestDevice receiver, TestDevice sender) {
+    assertThat(TestSnapshot.build(sender, 100).installInto(receiver)).isTrue();
+    receivedCommits.get(receiver).addAll(getHeldCommits(sender));
   }
 
   @Override

@@ -8,12 +8,15 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.capture.MigrationOutcome;
+import app.dunhollow.db.tables.capture.MigrationStatement;
 import app.dunhollow.db.tables.merge.CommitPayload;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.Tokenizer;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /** A database that commits each transaction and keeps the payloads for other devices. */
@@ -104,6 +108,25 @@ public final class TestDevice implements AutoCloseable {
         transaction ->
             List.of(statements)
                 .forEach(sql -> transaction.execute(database.parseStatement(sql), List.of())));
+  }
+
+  /** Runs the statements of {@code script} as a named migration; returns false if it had run. */
+  public boolean migrate(String name, String script) {
+    List<MigrationStatement> statements = new ArrayList<>();
+    Tokenizer.splitScript(script)
+        .forEach(sql -> statements.add(new MigrationStatement(sql, List.of())));
+    AtomicReference<MigrationOutcome> outcome = new AtomicReference<>();
+    runTransaction(transaction -> outcome.set(transaction.runMigration(name, statements)));
+    return outcome.get() != MigrationOutcome.SKIPPED;
+  }
+
+  /** Does what the client does after a merge. Returns whether that made a commit. */
+  public boolean migrateLateRows() {
+    int commitCount = commits.size();
+    if (!database.getMigrationBacklog().isEmpty()) {
+      runTransaction(transaction -> transaction.migrateLateRows(Integer.MAX_VALUE));
+    }
+    return commits.size() > commitCount;
   }
 
   public void receiveFrom(TestDevice author) {

@@ -16,6 +16,8 @@ import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.capture.ImportedRows;
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import app.dunhollow.db.tables.capture.MigrationOutcome;
+import app.dunhollow.db.tables.capture.MigrationStatement;
 import app.dunhollow.db.tables.capture.SavepointStack;
 import app.dunhollow.db.tables.capture.SchemaScope;
 import app.dunhollow.db.tables.merge.DropRetention;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A write transaction. It owns the group's executor until it ends. Thread-safe. */
 public final class EngineTransaction implements Transaction, AutoCloseable {
+
   private static final int MAX_IDEMPOTENCY_KEY_LENGTH = 1_024;
   private static final String SHARED_ROLLBACK =
       "A failed statement rolled back the pending commits";
@@ -213,6 +216,27 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     } finally {
       releaseExecutor.run();
     }
+  }
+
+  /** See {@link LocalTransaction#runMigration}. Returns false if the group has the migration. */
+  synchronized boolean runMigration(String name, List<SqlStatement> statements) {
+    if (getCatalog().getMigrations().findOrdinal(name) == 0) {
+      replica.checkWritable();
+    }
+    List<MigrationStatement> converted = new ArrayList<>();
+    statements.forEach(
+        statement ->
+            converted.add(new MigrationStatement(statement.sql(), statement.parameters())));
+    MigrationOutcome outcome = callStep(() -> transaction.runMigration(name, converted));
+    if (outcome == MigrationOutcome.CONVERTED_IN_PLACE) {
+      replica.ensureFeatureLevel(2, "A migration that converts a column in place");
+    }
+    return outcome != MigrationOutcome.SKIPPED;
+  }
+
+  /** See {@link LocalTransaction#migrateLateRows}. */
+  synchronized void migrateLateRows(int maxRowCount) {
+    runStep(() -> transaction.migrateLateRows(maxRowCount));
   }
 
   /** See {@link LocalTransaction#correctCounters}. */

@@ -64,6 +64,7 @@ public final class GroupEngine {
   private final Replica replica;
   private final GroupLock lock;
   private final GroupReader reader;
+  private final LateRowMigrator lateRows;
   private final MembershipOperations membership;
 
   /** The latest request would never be answered in time for waits shorter than a round trip. */
@@ -101,6 +102,7 @@ public final class GroupEngine {
               scheduleWalErasure();
               listener.onChange().accept(() -> GroupReader.toChangeEvent(changes));
             });
+    lateRows = new LateRowMigrator(this, database, machine.environment().random());
     DropPurger purger = new DropPurger(this, database, machine);
     ReplicaListener replicaListener =
         new ReplicaListener() {
@@ -108,6 +110,7 @@ public final class GroupEngine {
           public void onStatusChanged(ReplicaStatus status) {
             listener.onStatusChanged().run();
             purger.handleStatus(status);
+            lateRows.scheduleIfDue();
             repair.handleStatus(status);
             scheduleWalErasure();
           }
@@ -215,6 +218,18 @@ public final class GroupEngine {
   }
 
   EngineTransaction createTransaction(Runnable releaseExecutor) {
+    prepareTransaction();
+    lateRows.migrateAllRows();
+    return new EngineTransaction(database, replica, releaseExecutor);
+  }
+
+  /** Begins a transaction in a task of the executor. It can see rows that await a migration. */
+  EngineTransaction createBackgroundTransaction() {
+    prepareTransaction();
+    return new EngineTransaction(database, replica, () -> {});
+  }
+
+  private void prepareTransaction() {
     repair.repairIfDamaged();
     EngineTransaction.discardIfAborted(database, replica);
     replica.ensureLoaded();
@@ -223,7 +238,6 @@ public final class GroupEngine {
     if (state != JoinState.READ_ONLY && state != JoinState.REMOVED) {
       replica.checkWritable();
     }
-    return new EngineTransaction(database, replica, releaseExecutor);
   }
 
   /** A reader can write to local tables. Any other change is refused at its commit. */
@@ -291,6 +305,14 @@ public final class GroupEngine {
       body.accept(transaction);
       return transaction.commitAsync(false);
     }
+  }
+
+  /** Returns false if the group has the migration {@code name}, and else runs it. */
+  public boolean runMigration(String name, List<SqlStatement> statements) {
+    AtomicBoolean isApplied = new AtomicBoolean();
+    CommitReceipt.awaitReceipt(
+        runSetup(transaction -> isApplied.set(transaction.runMigration(name, statements))));
+    return isApplied.get();
   }
 
   public void dismissConflict(long conflictId) {

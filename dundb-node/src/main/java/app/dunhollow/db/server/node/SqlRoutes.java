@@ -26,6 +26,8 @@ final class SqlRoutes {
     router.addRoute("GET", GROUP_PATH + "/schema", QUERY, SqlRoutes::getSchema);
     router.addRoute("GET", GROUP_PATH + "/tables", QUERY, SqlRoutes::listTables);
     router.addRoute("POST", GROUP_PATH + "/seed", WRITE, SqlRoutes::seedRows);
+    router.addRoute("POST", GROUP_PATH + "/migrations", WRITE, SqlRoutes::runMigration);
+    router.addRoute("GET", GROUP_PATH + "/migrations", QUERY, SqlRoutes::listMigrations);
     router.addRoute("POST", GROUP_PATH + "/last-change", QUERY, SqlRoutes::getLastChange);
     router.addRoute("GET", GROUP_PATH + "/conflicts", QUERY, SqlRoutes::listConflicts);
     router.addRoute(
@@ -66,6 +68,17 @@ final class SqlRoutes {
     return acknowledgeCommit(
         request,
         request.getGroup().seed(request.parseBody("statements").getStatements("statements")));
+  }
+
+  private static Response runMigration(ApiRequest request) {
+    Group group = request.getGroup();
+    JsonObject body = request.parseBody("name", "statements");
+    return Responses.createOk(
+        Map.of("applied", group.migrate(body.getString("name"), body.getStatements("statements"))));
+  }
+
+  private static Response listMigrations(ApiRequest request) {
+    return Responses.createOk(Map.of("migrations", request.getGroup().getMigrationNames()));
   }
 
   private static Response acknowledgeCommit(ApiRequest request, Commit commit) {

@@ -103,6 +103,19 @@ class OpenApiTest extends ApiFixture {
             groupPath + "/last-change",
             Map.of("table", "notes", "primary_key", List.of("a")));
     assertThat(change.at("/last_change/device_id").asText()).isEqualTo(founder.getId());
+    Object migration =
+        Map.of(
+            "name",
+            "labels",
+            "statements",
+            List.of(
+                Map.of("sql", "ALTER TABLE tags ADD label TEXT"),
+                Map.of("sql", "UPDATE tags SET label = id || ?", "params", List.of("!"))));
+    assertThat(callOperation("POST", groupPath + "/migrations", migration))
+        .hasToString("{\"applied\":true}");
+    assertThat(callOperation("POST", groupPath + "/migrations", migration))
+        .hasToString("{\"applied\":false}");
+    assertThat(getList("migrations")).hasToString("[\"labels\"]");
     assertThat(getList("conflicts")).isEmpty();
     callOperation("DELETE", groupPath + "/conflicts/1", null);
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Values;
+import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.sql.InsertSource;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
@@ -36,6 +37,9 @@ public final class ChangeRecorder {
   static final int MODE_WRITE = 1;
 
   static final int MODE_SEED = 2;
+
+  /** Like {@link #MODE_WRITE}, but the application's triggers do not run. */
+  static final int MODE_MIGRATION = 3;
 
   /** First arguments of the record function. CONTINUED values precede those of the next call. */
   static final int CONTINUED = 0;
@@ -97,6 +101,19 @@ public final class ChangeRecorder {
 
   TriggerStack getStack() {
     return stack;
+  }
+
+  /** Like {@link #getTriggers}, and creates those of {@code table}. */
+  CaptureTriggers prepareTriggers(TableStore store, CatalogTable table) {
+    CaptureTriggers triggers = getTriggers(store);
+    if (store.hasTriggers(table)) {
+      return triggers;
+    }
+    return store.runAtomically(
+        () -> {
+          triggers.ensureTriggers(table);
+          return triggers;
+        });
   }
 
   /** Returns the triggers for the present catalog of {@code store}. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.ChangedRows;
@@ -17,6 +16,7 @@ import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
@@ -33,14 +33,12 @@ import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.StoredRow;
-import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +53,7 @@ public final class LocalTransaction {
    *
    * @param needsAdmin whether only an admin may commit it
    * @param precedingPayloads the payloads that must precede {@code payload} in the log: the marks
-   *     of large dropped or converted tables
+   *     of large dropped or converted tables, or the first parts of a large migration
    */
   public record Output(
       ByteString payload, boolean needsAdmin, List<ByteString> precedingPayloads) {}
@@ -78,6 +76,7 @@ public final class LocalTransaction {
   private final SavepointStack savepoints;
   private final TransactionReplay replay;
   private final EqualWrites equalWrites;
+  private final PendingMigration migration;
   private List<ByteString> insertedKeys = List.of();
   private List<Column> insertedKeyColumns = List.of();
   private @Nullable String groupName;
@@ -104,6 +103,8 @@ public final class LocalTransaction {
     replay =
         new TransactionReplay(
             connection, savepoints, copies, this::hasOpenChoices, () -> insertedKeys);
+    migration = new PendingMigration(store, versions, merger, schema, encoder, changedRows);
+    migration.updateStage();
     merger.applyDrops();
     connection.getLastInsert().setKey(null);
     store.prepareForLocalWrites();
@@ -176,7 +177,7 @@ public final class LocalTransaction {
       MemoryBudget.Reservation memory) {
     insertedKeyColumns = List.of();
     insertedKeys = List.of();
-    if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE) {
+    if (statement.kind() != ParsedStatement.Kind.SCHEMA_CHANGE && !migration.isRunning()) {
       schema.recordStatement(statement);
     }
     if (statement.isQuery()) {
@@ -211,6 +212,22 @@ public final class LocalTransaction {
     }
     schema.changeSchema(schemaStatement);
     return StatementResult.EMPTY;
+  }
+
+  /** See {@link PendingMigration#runMigration}. It must be the transaction's only call. */
+  public MigrationOutcome runMigration(String name, List<MigrationStatement> statements) {
+    return migration.runMigration(
+        name,
+        statements,
+        statement -> {
+          execute(statement, List.of());
+          savePendingRows();
+        });
+  }
+
+  /** Applies the named migrations to about {@code maxRowCount} rows that have arrived late. */
+  public void migrateLateRows(int maxRowCount) {
+    migration.migrateRows(maxRowCount);
   }
 
   /** Adds {@code rows} to a table of a new group. After an exception, roll back. */
@@ -276,42 +293,13 @@ public final class LocalTransaction {
   public void seed(ParsedStatement statement, List<? extends @Nullable Object> parameters) {
     List<? extends @Nullable Object> values = replay.retainParameters(parameters);
     replay.runAction(
-        statement.sql().length() + Values.estimateSize(values), () -> seedRows(statement, values));
-  }
-
-  private void seedRows(ParsedStatement statement, List<? extends @Nullable Object> parameters) {
-    if (statement.kind() != ParsedStatement.Kind.INSERT) {
-      throw new InvalidSqlException("A seed consists of INSERT statements only");
-    }
-    savePendingRows();
-    List<ChangeRecorder.Event> events = new ArrayList<>();
-    long generatorState = connection.getKeyGeneratorState();
-    CatalogTable table = store.getCatalog().getTable(statement.table());
-    if (table.isLocal()) {
-      throw new InvalidSqlException(
-          "Local table " + table.getName() + " cannot be seeded; use INSERT OR IGNORE");
-    }
-    prepareTriggers(table).ensureSeedTrigger(table);
-    TableStore.Savepoint trial = store.createSavepoint();
-    try (MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation()) {
-      recorder.recordStatement(
-          ChangeRecorder.MODE_SEED,
-          statement,
-          events::add,
-          () -> runner.runStatement(statement, parameters, memory, () -> markEvents(events)));
-    } finally {
-      trial.rollback();
-    }
-    if (connection.getKeyGeneratorState() != generatorState) {
-      throw new InvalidSqlException(
-          "A seed with uuid() or an assigned key would add new rows at every run; give each row a fixed primary key");
-    }
-    events.removeIf(event -> event.operation() != ChangeRecorder.INSERTED);
-    Limits.checkLimit(
-        "Changed row count of the transaction",
-        (long) encoder.getRowCount() + events.size(),
-        Limits.MAX_COMMIT_ROWS);
-    store.runAtomically(() -> writeSeedRows(statement, table, events)).forEach(copies::addRow);
+        statement.sql().length() + Values.estimateSize(values),
+        () -> {
+          savePendingRows();
+          new SeedWriter(store, recorder, runner, versions)
+              .seedRows(statement, values, encoder.getRowCount())
+              .forEach(this::addSeedRow);
+        });
   }
 
   /** Deletes a batch of the dropped rows of {@code tableId}, whose {@code retention} has ended. */
@@ -322,6 +310,9 @@ public final class LocalTransaction {
         rows.stream()
             .map(row -> row.state().getHighestVersion())
             .reduce(Version.ZERO, Version::max);
+    // The rows that a migration has derived from these must stay.
+    versions.setStage(
+        MigrationStage.forApp(store.getCatalog().getMigrations().getHighestOrdinal()));
     RowState tombstone = new RowState(Base.forDelete(versions.createVersion(highest)), Map.of());
     store
         .getRows(tableId)
@@ -358,6 +349,7 @@ public final class LocalTransaction {
     references.runDeferredChecks();
     savePendingRows();
     copies.flushRows();
+    migration.migrateOwnRows();
     store.updateDroppedTables();
     encoder.getTableIds().forEach(schema::publishLocalColumns);
 
@@ -372,8 +364,11 @@ public final class LocalTransaction {
     encoder.setDependencies(dependencies.getChanges());
     ByteString payload = encoder.finishPayload(groupName, schemaChanges);
     store.getManifests().addManifest(encoder.getManifest());
-    return new Output(
-        payload, CommitPayload.needsAdmin(groupName, schemaChanges), schema.getPrecedingPayloads());
+    List<ByteString> payloads = new ArrayList<>(schema.getPrecedingPayloads());
+    payloads.add(payload);
+    payloads.addAll(migration.finishPayloads());
+    ByteString last = payloads.remove(payloads.size() - 1);
+    return new Output(last, CommitPayload.needsAdmin(groupName, schemaChanges), payloads);
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */
@@ -414,6 +409,14 @@ public final class LocalTransaction {
         || migrationNames.hasOpenChoices();
   }
 
+  private void addSeedRow(RowUpdate row) {
+    copies.addRow(row);
+    Optional.ofNullable(merger.getMigrationBacklog().findObserver(row.tableId()))
+        .ifPresent(
+            observer ->
+                observer.observeChange(row.key(), RowState.EMPTY, row.change(), row.change()));
+  }
+
   private void addRow(RowUpdate row) {
     changedRows.addRow(row.tableId(), row.key());
     if (!CatalogTable.isLocalId(row.tableId())) {
@@ -421,59 +424,18 @@ public final class LocalTransaction {
     }
   }
 
-  private List<RowUpdate> writeSeedRows(
-      ParsedStatement statement, CatalogTable table, List<ChangeRecorder.Event> inserts) {
-    Version version = versions.createVersion(Version.ZERO);
-    List<RowUpdate> updates = new ArrayList<>();
-    for (ChangeRecorder.Event event : inserts) {
-      RowEvent row = RowEvent.parse(statement, table, event);
-      ByteString key = row.key();
-      TableRows rows = store.getRows(table.getId());
-      if (rows.readState(key).isEmpty()) {
-        Map<String, @Nullable Object> values = new HashMap<>();
-        table
-            .getStoredColumns()
-            .forEach(column -> values.put(column.id(), row.values().get(values.size())));
-        RowState state =
-            new RowState(
-                new Base(Base.Kind.SEED, Version.ZERO, version, Version.ZERO, values), Map.of());
-        rows.writeRows(
-            writer -> writer.writeRow(KeyedRow.fromEncodedKey(key, state), StoredRow.ABSENT));
-        updates.add(new RowUpdate(table.getId(), key, state, Set.of()));
-      }
-    }
-    return updates;
-  }
-
-  private static Runnable markEvents(List<ChangeRecorder.Event> events) {
-    int eventCount = events.size();
-    return () -> events.subList(eventCount, events.size()).clear();
-  }
-
-  private CaptureTriggers prepareTriggers(CatalogTable table) {
-    CaptureTriggers triggers = recorder.getTriggers(store);
-    if (store.hasTriggers(table)) {
-      return triggers;
-    }
-    return store.runAtomically(
-        () -> {
-          triggers.ensureTriggers(table);
-          return triggers;
-        });
-  }
-
   private StatementResult changeRows(
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
       MemoryBudget.Reservation memory) {
     CatalogTable table = store.getCatalog().getTable(statement.table());
-    CaptureTriggers triggers = prepareTriggers(table);
+    CaptureTriggers triggers = recorder.prepareTriggers(store, table);
     triggers.checkStatement(statement, table);
     Supplier<StatementResult> write =
         () -> {
           StatementResult result =
               recorder.recordStatement(
-                  ChangeRecorder.MODE_WRITE,
+                  migration.isRunning() ? ChangeRecorder.MODE_MIGRATION : ChangeRecorder.MODE_WRITE,
                   statement,
                   event -> stageEvent(recorder.getStack().getCurrent(), triggers, event),
                   () -> runner.runWrite(statement, parameters, memory));
@@ -569,9 +531,10 @@ public final class LocalTransaction {
 
   /** Brings the row metadata up to date, which a migration and a seed rely on. */
   private void savePendingRows() {
+    migration.updateStage();
     try {
       if (!pendingChanges.isEmpty()) {
-        pendingChanges.saveChanges(store, versions, copies::addRow);
+        pendingChanges.saveChanges(store, versions, merger.getMigrationBacklog(), copies::addRow);
       }
     } catch (StorageException e) {
       connection.markAborted();

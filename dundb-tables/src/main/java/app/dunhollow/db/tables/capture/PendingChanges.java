@@ -3,7 +3,9 @@ package app.dunhollow.db.tables.capture;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Folds the events of a transaction's statements into one change per row. */
@@ -170,7 +173,11 @@ final class PendingChanges {
    * Gives the pending rows one version above all of theirs, stores their metadata, and moves them
    * to {@code updates}. A row of a local table has no state.
    */
-  void saveChanges(TableStore store, VersionSource versions, Consumer<RowUpdate> updates) {
+  void saveChanges(
+      TableStore store,
+      VersionSource versions,
+      MigrationBacklog backlog,
+      Consumer<RowUpdate> updates) {
     Map<TableRows, List<PendingRow>> tables = new LinkedHashMap<>();
     takeRows()
         .forEach(
@@ -191,17 +198,32 @@ final class PendingChanges {
       if (table.getValue().stream().anyMatch(row -> row.getInitialRowNumber() != null)) {
         store.recordOverwrite();
       }
-      highest = Version.max(highest, loadMetadata(table.getKey(), table.getValue()));
+      highest =
+          Version.max(highest, loadMetadata(table.getKey(), table.getValue(), versions.getStage()));
     }
     Version version = versions.createVersion(highest);
+    // A named migration's delete must lose to every later insert.
+    UnaryOperator<Version> createVersion =
+        MigrationStage.isStep(versions.getStage())
+            ? versions.createSuccessorSource()
+            : held -> version;
     tables.forEach(
         (table, rows) ->
             table.writeRows(
                 writer -> {
                   // A row can have taken the row number of another, so all deletions come first.
                   rows.forEach(row -> row.deleteMovedMetadata(writer));
-                  rows.forEach(
-                      row -> updates.accept(row.saveChange(table, versions, version, writer)));
+                  MigrationBacklog.TableObserver observer =
+                      backlog.findObserver(requireNonNull(table.getTable()).getId());
+                  for (PendingRow row : rows) {
+                    updates.accept(
+                        row.saveChange(
+                            table,
+                            versions,
+                            createVersion.apply(row.getInitialVersion()),
+                            writer,
+                            observer));
+                  }
                 }));
   }
 
@@ -248,7 +270,7 @@ final class PendingChanges {
   /**
    * Loads the metadata that {@code rows} had before the transaction; returns its highest version.
    */
-  private static Version loadMetadata(TableRows table, List<PendingRow> rows) {
+  private static Version loadMetadata(TableRows table, List<PendingRow> rows, int stage) {
     table.findVisibleMetadata(
         rows.size(),
         index -> {
@@ -267,7 +289,7 @@ final class PendingChanges {
     Version highest = Version.ZERO;
     for (PendingRow row : rows) {
       row.verifyInitialState(table);
-      highest = Version.max(highest, row.getInitialVersion());
+      highest = Version.max(highest, MigrationStage.addEditMargin(row.getInitialVersion(), stage));
     }
     return highest;
   }

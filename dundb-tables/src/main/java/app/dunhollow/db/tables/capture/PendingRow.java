@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
@@ -152,7 +153,12 @@ final class PendingRow {
   }
 
   /** Stores the metadata of the change at {@code version}, and returns that change. */
-  RowUpdate saveChange(TableRows rows, VersionSource versions, Version version, RowWriter writer) {
+  RowUpdate saveChange(
+      TableRows rows,
+      VersionSource versions,
+      Version version,
+      RowWriter writer,
+      MigrationBacklog.@Nullable TableObserver observer) {
     RowState held = decodeHeldState(rows);
     if (kind == Base.Kind.INSERT_IF_ABSENT && held.isVisible()) {
       // A drop hides the held row, to which an insert-if-absent could yield.
@@ -210,7 +216,11 @@ final class PendingRow {
     }
     table.getAliases().addAliasCells(cells);
     RowState change = new RowState(base, cells);
-    writer.writeMetadata(key, rowNumber, held.merge(change), initialChecksum);
+    RowState merged = held.merge(change);
+    writer.writeMetadata(key, rowNumber, merged, initialChecksum);
+    if (observer != null) {
+      observer.observeChange(key, held, change, merged);
+    }
     // Lets the values be collected while the payload grows.
     row = Collections.emptyList();
     return RowUpdate.forChange(table.getId(), key, held, change)

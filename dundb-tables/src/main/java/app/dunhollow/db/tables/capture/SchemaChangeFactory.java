@@ -5,6 +5,7 @@ import app.dunhollow.db.tables.schema.AbsentValues;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.ColumnConversion;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.MigrationRecord;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.sql.Names;
@@ -64,6 +65,13 @@ final class SchemaChangeFactory {
   SchemaChange createConversionChange(ColumnConversion conversion) {
     lastVersion = versions.createVersion(lastVersion);
     return conversion.toChange(lastVersion, store.getCatalog().getRevision());
+  }
+
+  /** Returns the change of {@code record}, which counts as a migration of its own. */
+  SchemaChange createRecordChange(MigrationRecord record) {
+    lastVersion = versions.createVersion(lastVersion);
+    return record.toChange(
+        lastVersion, Math.min(store.getCatalog().getRevision() + 1, SchemaChange.MAX_REVISION));
   }
 
   /** Returns the change of {@code values}, with the revision of the preceding {@code rebuild}. */

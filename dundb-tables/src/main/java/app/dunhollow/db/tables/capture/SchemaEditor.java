@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.ForeignKey;
 import app.dunhollow.db.tables.schema.GeneratedColumn;
+import app.dunhollow.db.tables.schema.MigrationRecord;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
 import app.dunhollow.db.tables.schema.SchemaStatement;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Turns local DDL into schema changes, and applies them. The caller undoes a failed call. */
@@ -154,6 +156,34 @@ final class SchemaEditor {
     }
   }
 
+  void addMigrationRecord(MigrationRecord record) {
+    changes.add(factory.createRecordChange(record));
+    store.mergeSchema(changes);
+  }
+
+  /**
+   * Gives {@code table} an empty column with the stored id {@code newIds} in place of each of its
+   * keys.
+   */
+  void replaceColumns(CatalogTable table, Map<String, String> newIds) {
+    List<Column> columns = table.getDefinition().columns();
+    List<String> storedIds = new ArrayList<>();
+    columns.forEach(
+        column -> storedIds.add(newIds.getOrDefault(column.id(), table.getStoredId(column))));
+    newIds.keySet().forEach(id -> storedIds.add(table.getColumnHistory().getStoredId(id)));
+    Catalog replicated = store.getCatalog().getReplicated();
+    CatalogTable shared = requireNonNull(replicated.findTableById(table.getId()));
+    changes.add(
+        factory.createChange(
+            shared, shared.getDefinition(), SchemaChange.Action.REBUILD, storedIds));
+    store.mergeSchema(changes);
+    replicated
+        .listDependents(shared)
+        .forEach(
+            dependent -> changes.add(factory.createChange(dependent, SchemaChange.Action.DEFINE)));
+    store.mergeSchema(changes);
+  }
+
   /** Replicates the columns of {@code table} that only this device's override has defined. */
   void publishColumns(CatalogTable table) {
     addMissingObjects(
@@ -180,7 +210,8 @@ final class SchemaEditor {
    * Adds what {@code definitions} has and the replicated catalog lacks, except what was dropped.
    */
   private void addMissingObjects(List<Definition> definitions, SchemaOverride override) {
-    Catalog catalog = new Catalog(store.getCatalog().getReplicated(), override);
+    Catalog catalog =
+        new Catalog(store.getCatalog().getReplicated(), override, store.readCalledOrdinal());
     declaredCatalog = catalog;
     Set<String> names = new HashSet<>();
     for (Definition definition : definitions) {

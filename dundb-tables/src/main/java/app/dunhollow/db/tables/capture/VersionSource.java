@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.merge.CounterSessions;
+import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.Version;
 import java.util.function.UnaryOperator;
 
@@ -18,6 +19,7 @@ public final class VersionSource {
   private final CounterSessions sessions;
   private long salt;
   private long highestTimestamp;
+  private int stage;
 
   public VersionSource(MachineId self, Environment environment) {
     this.self = self;
@@ -46,6 +48,15 @@ public final class VersionSource {
     return sessions;
   }
 
+  /** Sets the {@link MigrationStage} of the following versions. */
+  void setStage(int stage) {
+    this.stage = stage;
+  }
+
+  int getStage() {
+    return stage;
+  }
+
   Environment getEnvironment() {
     return environment;
   }
@@ -56,7 +67,7 @@ public final class VersionSource {
 
   /** Returns a function that gives a version directly after its argument, with a new salt. */
   UnaryOperator<Version> createSuccessorSource() {
-    long reservedSalt = salt + 1;
+    long reservedSalt = MigrationStage.addToSalt(stage, salt + 1);
     salt += 2;
     return held -> held.createNext(0, self, reservedSalt);
   }
@@ -67,7 +78,7 @@ public final class VersionSource {
     if (held.createNext(wallMillis, self, salt).timestamp() <= highestTimestamp) {
       salt++;
     }
-    Version version = held.createNext(wallMillis, self, salt);
+    Version version = held.createNext(wallMillis, self, MigrationStage.addToSalt(stage, salt));
     highestTimestamp = version.timestamp();
     return version;
   }

@@ -127,6 +127,16 @@ public final class ConflictLog {
     connection.execute("DELETE FROM _dundb_conflicts WHERE id = ?", id);
   }
 
+  /** Removes the DELETED conflicts of a row that has been restored with those values. */
+  public void dismissDeletedValues(ByteString tableId, ByteString key) {
+    changed = true;
+    connection.execute(
+        "DELETE FROM _dundb_conflicts WHERE kind = ? AND key = ? AND instr(lost_values, ?)",
+        TableConflict.Kind.DELETED.name(),
+        key,
+        tableId);
+  }
+
   void recordConflict(
       TableConflict.Kind kind, String table, ByteString key, Map<String, @Nullable Object> values) {
     BinaryWriter writer = new BinaryWriter();
@@ -137,7 +147,7 @@ public final class ConflictLog {
   /**
    * Also stores the ids of {@code table} and of the columns, whose names a migration can change.
    */
-  void recordLostValues(
+  public void recordLostValues(
       TableConflict.Kind kind,
       CatalogTable table,
       ByteString key,

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * they leave the file and the snapshots.
  */
 public final class DropRetention {
-  private static final long RETENTION_MILLIS = TimeUnit.DAYS.toMillis(30);
+  public static final long RETENTION_MILLIS = TimeUnit.DAYS.toMillis(30);
 
   /** With the longest keys and the most columns, this many tombstones still fit a commit. */
   private static final int MAX_BATCH_ROWS = 1_000;

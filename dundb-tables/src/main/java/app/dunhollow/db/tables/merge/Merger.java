@@ -6,6 +6,7 @@ import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -40,6 +41,7 @@ public final class Merger {
   private final LostWrites lostWrites;
   private final DropApplier drops;
   private final UnconvertedValues unconverted;
+  private final MigrationBacklog migrationBacklog;
   private ChangedRows changedRows = new ChangedRows();
   private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
@@ -52,6 +54,15 @@ public final class Merger {
     this.conflicts = new ConflictLog(store.getConnection(), clock);
     this.drops = new DropApplier(store, isOwnAuthor, conflicts);
     this.unconverted = new UnconvertedValues(store, isOwnAuthor, conflicts);
+    migrationBacklog = new MigrationBacklog(store);
+  }
+
+  public MigrationBacklog getMigrationBacklog() {
+    return migrationBacklog;
+  }
+
+  public ConflictLog getConflicts() {
+    return conflicts;
   }
 
   /**
@@ -95,7 +106,9 @@ public final class Merger {
    */
   public Runnable mergeSchema(Collection<SchemaChange> changes) {
     Runnable recordMarkedConflicts = unconverted.recordConflicts(changes);
+    NamedMigrations migrations = store.getCatalog().getMigrations();
     store.mergeSchema(changes);
+    migrationBacklog.addScans(migrations);
     return recordMarkedConflicts;
   }
 
@@ -177,7 +190,8 @@ public final class Merger {
         store.getConnection(),
         conflicts,
         unconverted,
-        changedRows);
+        changedRows,
+        migrationBacklog.findObserver(tableId));
   }
 
   private void mergeRows(

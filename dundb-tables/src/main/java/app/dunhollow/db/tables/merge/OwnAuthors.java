@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -55,7 +56,10 @@ public final class OwnAuthors implements Predicate<MachineId> {
     own.removeIf(total -> !ownsSession(total.sessionId()));
     if (own.isEmpty()) {
       own.addAll(totals);
-      own.removeIf(total -> !test(total.highestVersion().author()));
+      own.removeIf(
+          total ->
+              !test(total.highestVersion().author())
+                  || MigrationStage.isResult(total.highestVersion()));
     }
     return own;
   }

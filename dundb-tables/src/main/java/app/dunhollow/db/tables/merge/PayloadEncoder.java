@@ -53,6 +53,13 @@ public final class PayloadEncoder {
     return rowCount;
   }
 
+  /** Returns whether the rows take half of one of a commit's limits. */
+  public boolean isHalfFull() {
+    return 2L * rowCount > Limits.MAX_COMMIT_ROWS
+        || 2L * writer.getSize() > Limits.MAX_COMMIT_BYTES
+        || 2 * valueCount > Limits.MAX_COMMIT_VALUES;
+  }
+
   /** Returns the tables of the added rows. */
   public Set<ByteString> getTableIds() {
     return tableIds.keySet();

@@ -32,6 +32,7 @@ final class RowBatchMerge {
   private final ChangedRows changedRows;
   private final LostWrites lostWrites;
 
+  private final MigrationBacklog.@Nullable TableObserver migrations;
   private boolean foundStoredRow;
 
   RowBatchMerge(
@@ -41,7 +42,9 @@ final class RowBatchMerge {
       SqlConnection connection,
       ConflictLog conflicts,
       UnconvertedValues unconverted,
-      ChangedRows changedRows) {
+      ChangedRows changedRows,
+      MigrationBacklog.@Nullable TableObserver migrations) {
+    this.migrations = migrations;
     this.changedRows = changedRows;
     this.table = table;
     this.tableId = tableId;
@@ -58,6 +61,9 @@ final class RowBatchMerge {
 
   /** Stores the incoming history of {@code row}, of which this device held no state. */
   void addHistory(KeyedRow row, Causality causality) {
+    if (migrations != null) {
+      migrations.observeChange(row.key(), RowState.EMPTY, row.state(), row.state());
+    }
     RowHistory history = causality.getHistory(row.key());
     if (!history.isEmpty()) {
       equalWrites.writeVersions(tableId, row.key(), history.equalVersions());
@@ -104,6 +110,10 @@ final class RowBatchMerge {
 
   private void mergeRow(RowWriter writer, KeyedRow row, StoredRow stored, Causality causality) {
     RowState merged = stored.state().merge(row.state());
+    if (migrations != null) {
+      migrations.observeDelete(row.key(), stored.state(), row.state(), causality);
+      migrations.observeChange(row.key(), stored.state(), row.state(), merged);
+    }
     if (!merged.equals(stored.state())) {
       writer.writeRow(row.withState(merged), stored);
       changedRows.addRow(tableId, row.key());

@@ -6,6 +6,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -232,13 +233,17 @@ final class RowLosses {
     return winner != null && winner.version().equals(version);
   }
 
-  /** Returns the versions that have written the value of a column, except that of a seed. */
+  /**
+   * Returns the versions that have written the value of a column, except that of a seed or a
+   * migration.
+   */
   private static Set<Version> listVersions(
       RowState state, String columnId, Map<String, Set<Version>> equal) {
     Base base = state.base();
     Cell cell = findCell(state, columnId);
     Set<Version> versions = equal.getOrDefault(columnId, Set.of());
     if (cell == null
+        || MigrationStage.isResult(cell.version())
         || (base.kind() == Base.Kind.SEED && cell.version().equals(base.version()))
         || (columnId.equals(EqualWrites.ROW_COLUMN_ID) && !base.values().isEmpty())) {
       return versions;

@@ -72,7 +72,7 @@ public record RowUpdate(
   }
 
   /** Returns the sum of {@link Values#estimateValueSize} over the values of the change. */
-  long estimateSize() {
+  public long estimateSize() {
     long byteCount = 0;
     for (Object value : change.base().values().values()) {
       byteCount += Values.estimateValueSize(value);

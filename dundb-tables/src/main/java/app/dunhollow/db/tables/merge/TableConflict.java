@@ -34,6 +34,8 @@ public record TableConflict(
     CYCLE,
     /** Concurrent changes of a counter have together violated a CHECK. */
     CHECK_FAILED,
+    /** A named migration failed for these values of a row that arrived after it. */
+    MIGRATION_FAILED,
     /** The table has a suffixed name, because a concurrent one has the same name. */
     TABLE_RENAMED,
     /** The table was dropped, and shows the rows that were written concurrently. */

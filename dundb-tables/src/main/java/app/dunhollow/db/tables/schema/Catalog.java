@@ -34,6 +34,12 @@ public final class Catalog {
   private final SchemaOverride override;
   private final SchemaOverride localSchema;
   private final @Nullable Catalog replicated;
+
+  /** The highest ordinal of a named migration that this device's app version has called. */
+  private final int calledOrdinal;
+
+  private final int knownOrdinal;
+
   private final Map<ByteString, CatalogTable> tablesById;
   private final SchemaObjects objects;
 
@@ -68,6 +74,8 @@ public final class Catalog {
     override = SchemaOverride.NONE;
     localSchema = SchemaOverride.NONE;
     replicated = null;
+    calledOrdinal = 0;
+    knownOrdinal = history.namedMigrations.getHighestOrdinal();
     objects = history.objects.createCopy();
     tablesById = objects.getTables();
     indexesAndViews = objects.getDependents();
@@ -91,8 +99,12 @@ public final class Catalog {
    * dropped. The objects of {@code localSchema} win all name collisions.
    */
   public Catalog(
-      GroupId groupId, Catalog replicated, SchemaOverride override, SchemaOverride localSchema) {
-    this(replicated, override, localSchema);
+      GroupId groupId,
+      Catalog replicated,
+      SchemaOverride override,
+      SchemaOverride localSchema,
+      int calledOrdinal) {
+    this(replicated, override, localSchema, calledOrdinal);
     for (Definition definition : override.definitions().values()) {
       if (definition instanceof Definition.Table table) {
         overrideTable(groupId, table);
@@ -105,11 +117,14 @@ public final class Catalog {
   }
 
   /** Gives {@code replicated} the names of {@code override}, but none of its definitions. */
-  public Catalog(Catalog replicated, SchemaOverride override) {
-    this(replicated, override, SchemaOverride.NONE);
+  public Catalog(Catalog replicated, SchemaOverride override, int calledOrdinal) {
+    this(replicated, override, SchemaOverride.NONE, calledOrdinal);
   }
 
-  private Catalog(Catalog replicated, SchemaOverride override, SchemaOverride localSchema) {
+  private Catalog(
+      Catalog replicated, SchemaOverride override, SchemaOverride localSchema, int calledOrdinal) {
+    this.calledOrdinal = calledOrdinal;
+    knownOrdinal = replicated.getMigrations().findKnownOrdinal(calledOrdinal, override, replicated);
     this.localSchema = localSchema;
     this.override = override;
     this.replicated = replicated;
@@ -120,7 +135,7 @@ public final class Catalog {
     renamings =
         getRevision() == 0
             ? new ArrayList<>()
-            : DeclaredNames.restoreNames(objects, history, override);
+            : DeclaredNames.restoreNames(objects, history, override, knownOrdinal);
     for (CatalogTable shared : replicated.getVisibleTables()) {
       CatalogTable table = objects.getTable(shared.getId());
       visibleTables.put(Names.normalize(table.getName()), table);
@@ -295,6 +310,19 @@ public final class Catalog {
         .filter(former -> former.tableId().equals(table.getId()))
         .limit(1)
         .anyMatch(former -> former.name().equals(Names.normalize(name)));
+  }
+
+  public NamedMigrations getMigrations() {
+    return history.namedMigrations;
+  }
+
+  /** Returns the highest ordinal of a named migration that this device's app version knows. */
+  public int getKnownOrdinal() {
+    return knownOrdinal;
+  }
+
+  int getCalledOrdinal() {
+    return calledOrdinal;
   }
 
   /** Returns the length of the longest sequence of migrations. */

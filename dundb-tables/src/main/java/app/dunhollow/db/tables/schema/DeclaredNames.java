@@ -24,15 +24,18 @@ final class DeclaredNames {
   /** In this order, they turn the declared names into the replicated ones. */
   private final List<Renaming> renamings = new ArrayList<>();
 
-  private DeclaredNames(SchemaObjects objects, SchemaHistory history) {
+  private final int knownOrdinal;
+
+  private DeclaredNames(SchemaObjects objects, SchemaHistory history, int knownOrdinal) {
+    this.knownOrdinal = knownOrdinal;
     this.objects = objects;
     this.history = history;
   }
 
   /** Gives {@code objects} the names of {@code override}; returns the renamings that undo that. */
   static List<Renaming> restoreNames(
-      SchemaObjects objects, SchemaHistory history, SchemaOverride override) {
-    DeclaredNames names = new DeclaredNames(objects, history);
+      SchemaObjects objects, SchemaHistory history, SchemaOverride override, int knownOrdinal) {
+    DeclaredNames names = new DeclaredNames(objects, history, knownOrdinal);
     Map<String, Definition.Table> tables = new LinkedHashMap<>();
     override
         .definitions()
@@ -173,6 +176,13 @@ final class DeclaredNames {
             && (owner == null || version.column().storesLike(column))) {
           owners.add(version.storedId());
         }
+      }
+      // An app that has not called a named migration means the column that the migration converts.
+      List<String> knownOwners = new ArrayList<>(owners);
+      knownOwners.removeIf(
+          id -> history.namedMigrations.isComputedAfter(knownOrdinal, table.getId(), id));
+      if (!knownOwners.isEmpty()) {
+        owners.retainAll(knownOwners);
       }
       bindings.addName(
           column.id(),

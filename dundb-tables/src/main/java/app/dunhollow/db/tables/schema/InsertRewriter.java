@@ -71,7 +71,7 @@ public final class InsertRewriter {
   }
 
   /** Returns the ids of the columns for which the INSERT {@code statement} has values. */
-  static List<String> listTargetColumns(ParsedStatement statement, CatalogTable table) {
+  public static List<String> listTargetColumns(ParsedStatement statement, CatalogTable table) {
     List<String> columnIds = new ArrayList<>(statement.insertedColumns());
     if (columnIds.isEmpty()) {
       table.getDefinition().listOrdinaryColumns().forEach(column -> columnIds.add(column.id()));

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ final class SchemaHistory {
   final List<SchemaChange> changes;
   final SchemaObjects objects;
   final Map<ByteString, List<SchemaChange>> changesByTable = new HashMap<>();
+  final NamedMigrations namedMigrations;
   final Set<String> droppedNames = new HashSet<>();
 
   /** The names that tables have lost by a migration or a drop, the latest first. */
@@ -72,9 +74,17 @@ final class SchemaHistory {
     } else {
       objects = new SchemaObjects();
     }
+    List<MigrationRecord> records = new ArrayList<>();
     for (SchemaChange change : changes.subList(appliedCount, changes.size())) {
-      applyChange(change);
+      if (MigrationRecord.isRecord(change)) {
+        Optional.ofNullable(MigrationRecord.parse(change)).ifPresent(records::add);
+      } else {
+        applyChange(change);
+      }
     }
+    namedMigrations =
+        (previous != null && appliedCount > 0 ? previous.namedMigrations : NamedMigrations.NONE)
+            .withRecords(records);
   }
 
   /** Returns the history of the changes below {@code revision}. */

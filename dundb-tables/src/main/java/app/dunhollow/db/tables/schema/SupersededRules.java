@@ -28,7 +28,7 @@ final class SupersededRules {
   /** {@code outdatedNames} are the declared objects whose names or columns differ. */
   SupersededRules(Catalog catalog, Set<String> outdatedNames) {
     this.catalog = catalog;
-    group = new Catalog(catalog.getReplicated(), catalog.getOverride());
+    group = new Catalog(catalog.getReplicated(), catalog.getOverride(), catalog.getCalledOrdinal());
     outdatedTableNames = new HashSet<>(outdatedNames);
   }
 
@@ -148,7 +148,10 @@ final class SupersededRules {
     for (SchemaChange change : group.getTableChanges(table.getId())) {
       if (change.action() == SchemaChange.Action.REBUILD && revisions.add(change.revision())) {
         Catalog earlier =
-            new Catalog(catalog.createCatalogBefore(change.revision()), catalog.getOverride());
+            new Catalog(
+                catalog.createCatalogBefore(change.revision()),
+                catalog.getOverride(),
+                catalog.getCalledOrdinal());
         Optional.ofNullable(earlier.findTableById(table.getId()))
             .ifPresent(former -> definitions.add(former.getDefinition()));
       }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** The placeholders of a statement, whose parts run as separate statements. */
 public final class Placeholders {
@@ -58,6 +59,15 @@ public final class Placeholders {
 
   /** Returns a part of the statement, in which each placeholder is named after its number. */
   public String getText(int start, int end) {
+    return getText(start, end, number -> NAME_PREFIX + number);
+  }
+
+  /** Returns the statement with {@code toSql} of each placeholder's number in its place. */
+  public String replaceAll(IntFunction<String> toSql) {
+    return getText(0, sql.length(), toSql);
+  }
+
+  private String getText(int start, int end, IntFunction<String> toSql) {
     StringBuilder text = new StringBuilder();
     int offset = start;
     for (int index = 0; index < tokens.size(); index++) {
@@ -65,8 +75,7 @@ public final class Placeholders {
       if (token.start() >= start && token.end() <= end) {
         text.append(sql, offset, token.start())
             .append(' ')
-            .append(NAME_PREFIX)
-            .append(numbers.get(index))
+            .append(toSql.apply(numbers.get(index)))
             .append(' ');
         offset = token.end();
       }

@@ -4,17 +4,13 @@ import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidSqlException;
-import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
-import app.dunhollow.db.tables.schema.Column;
-import app.dunhollow.db.tables.schema.Definition;
 import app.dunhollow.db.tables.schema.LocalReferences;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.schema.SchemaOverride;
-import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -38,6 +34,8 @@ public final class TableStore {
   public static final String LOCAL_SCHEMA_PROPERTY = "local schema";
   public static final String DEPENDENCIES_PREFIX = "dependencies:";
   public static final String LOCAL_REVISION_PROPERTY = "local schema revision";
+  public static final String CALLED_ORDINAL_PROPERTY = "called migration";
+  public static final String BACKLOG_PREFIX = "migration backlog:";
   private static final String MOVED_OBJECTS_PROPERTY = "moved local objects";
   private static final String VOID_DROPS_PROPERTY = "void drops";
 
@@ -148,6 +146,7 @@ public final class TableStore {
         || name.equals(VOID_DROPS_PROPERTY)
         || name.equals(SchemaRecovery.LOCAL_ROOTS_PROPERTY)
         || name.startsWith("snapshot:")
+        || name.startsWith(BACKLOG_PREFIX)
         || name.startsWith(DEPENDENCIES_PREFIX);
   }
 
@@ -197,36 +196,7 @@ public final class TableStore {
 
   /** Throws {@link InvalidSqlException} unless SQLite accepts the table of {@code change}. */
   public void checkChange(SchemaChange change) {
-    if (change.definition() instanceof Definition.Table table) {
-      for (TableConstraint check : table.listConstraints(TableConstraint.Kind.CHECK)) {
-        SqlGuard.checkNesting(check.columnIds().get(0), check.body());
-        connection.checkCompiles(
-            "CREATE TABLE _dundb_probe ("
-                + Names.quoteAll(check.columnIds())
-                + ", "
-                + check.toStorageSql()
-                + ")");
-      }
-      // A column must be valid by itself, because a merge can combine it with any others.
-      for (Column column : table.columns()) {
-        if (!column.isKnownToCompile()) {
-          SqlGuard.checkNesting(column.name(), column.toSql());
-          String inputsSql = "";
-          if (column.generator() != null) {
-            SqlGuard.checkIsolatedExpression(column.generator().sql());
-            inputsSql =
-                ", _dundb_ordinary"
-                    + Names.joinSql(
-                        column.generator().inputIds(), "", id -> ", " + Names.quote(id));
-          }
-          connection.checkCompiles(
-              "CREATE TABLE _dundb_probe (" + column.toStorageSql(false) + inputsSql + ")");
-          if (column.constantDefault() && !column.defaultSql().isEmpty()) {
-            connection.checkCompiles("SELECT " + column.defaultSql());
-          }
-        }
-      }
-    }
+    DefinitionProbe.checkChange(connection, change);
   }
 
   /** Records that a change has met a stored row, and may have deleted or overwritten a value. */
@@ -298,6 +268,11 @@ public final class TableStore {
       writeProperty(OVERRIDE_PROPERTY, override.toByteString());
       replaceCatalog(catalog.getChanges());
     }
+  }
+
+  /** Returns the highest ordinal of a named migration that this device's app has called. */
+  public int readCalledOrdinal() {
+    return readProperty(CALLED_ORDINAL_PROPERTY) instanceof Long ordinal ? ordinal.intValue() : 0;
   }
 
   /** Stores {@code localSchema}. A local table whose id changes is empty afterward. */
@@ -560,7 +535,7 @@ public final class TableStore {
     SchemaOverride localSchema = readSchema(LOCAL_SCHEMA_PROPERTY);
     return override.definitions().isEmpty() && localSchema.definitions().isEmpty()
         ? replicated
-        : new Catalog(groupId, replicated, override, localSchema);
+        : new Catalog(groupId, replicated, override, localSchema, readCalledOrdinal());
   }
 
   private SchemaOverride readSchema(String property) {

@@ -14,6 +14,7 @@ const EXPLANATIONS = {
   DUPLICATE: "Another row has the same values in a UNIQUE key.",
   CYCLE: "The row references itself through other rows.",
   CHECK_FAILED: "Concurrent changes of a counter violate a CHECK.",
+  MIGRATION_FAILED: "A migration failed for these values, so the row lacks its results.",
   TABLE_RENAMED: "Another table has this table's name.",
   TABLE_DROPPED: "Rows were added while the table was dropped.",
 };

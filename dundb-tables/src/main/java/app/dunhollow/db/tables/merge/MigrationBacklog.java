@@ -1,0 +1,329 @@
+package app.dunhollow.db.tables.merge;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.NamedMigrations;
+import app.dunhollow.db.tables.schema.RowRule;
+import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a named migration has yet to process on this device. It is stored with the merge
+ * that finds them, so a restart loses none. See journal/named-migrations.md.
+ */
+public final class MigrationBacklog {
+
+  /** A source row, with the rows that its replaced marks listed, by {@link RowRule#id}. */
+  public record Entry(
+      ByteString tableId, ByteString key, Map<ByteString, Set<ByteString>> formerTargetKeys) {}
+
+  /**
+   * What a row showed before a migration's DELETE from another device changed it.
+   *
+   * @param hasUnseenChange whether the author of that DELETE lacked a change of the row
+   */
+  public record DeletedRow(
+      ByteString tableId,
+      ByteString key,
+      Map<String, @Nullable Object> values,
+      boolean hasUnseenChange) {}
+
+  private static final String SCAN_PREFIX = TableStore.BACKLOG_PREFIX + "scan:";
+  private static final String ROW_PREFIX = TableStore.BACKLOG_PREFIX + "row:";
+  private static final String DELETE_PREFIX = TableStore.BACKLOG_PREFIX + "delete:";
+
+  private final TableStore store;
+  private Runnable listener = () -> {};
+  private long additionCount;
+
+  MigrationBacklog(TableStore store) {
+    this.store = store;
+  }
+
+  /** {@code newListener} runs inside a merge, and must arrange the processing. */
+  public void setListener(Runnable newListener) {
+    listener = newListener;
+  }
+
+  /** Returns a number that changes with each addition. */
+  public long getAdditionCount() {
+    return additionCount;
+  }
+
+  public boolean isEmpty() {
+    return !store.getCatalog().getMigrations().hasRules()
+        || listNames(TableStore.BACKLOG_PREFIX, 1).isEmpty();
+  }
+
+  public void clear() {
+    listNames(TableStore.BACKLOG_PREFIX, Integer.MAX_VALUE).forEach(store::deleteProperty);
+  }
+
+  /** Schedules a scan of each table that has rows, and more rules than {@code previous} gave it. */
+  public void addScans(NamedMigrations previous) {
+    NamedMigrations migrations = store.getCatalog().getMigrations();
+    if (migrations == previous) {
+      return;
+    }
+    for (ByteString tableId : migrations.getSourceIds()) {
+      if (!migrations.getRules(tableId).equals(previous.getRules(tableId))
+          && !store.getRows(tableId).isEmpty()) {
+        addProperty(SCAN_PREFIX + Bytes.encodeText(tableId), tableId);
+      }
+    }
+  }
+
+  /** Returns the observer of the changes of {@code tableId}, or null if no rule concerns them. */
+  public @Nullable TableObserver findObserver(ByteString tableId) {
+    NamedMigrations migrations = store.getCatalog().getMigrations();
+    CatalogTable table =
+        migrations.hasRules() ? store.getCatalog().getReplicated().findTableById(tableId) : null;
+    return table == null || (migrations.getRules(tableId).isEmpty() && !migrations.hasDeletes())
+        ? null
+        : new TableObserver(migrations, table);
+  }
+
+  /** Removes and returns at most {@code maxCount} entries. */
+  public List<Entry> takeEntries(int maxCount) {
+    for (String name : listNames(SCAN_PREFIX, Integer.MAX_VALUE)) {
+      ByteString tableId = takeProperty(name).readRemainder();
+      TableObserver observer = findObserver(tableId);
+      if (observer != null) {
+        observer.listPendingKeys().forEach(key -> addEntry(tableId, key, Map.of()));
+      }
+    }
+    List<Entry> entries = new ArrayList<>();
+    for (String name : listNames(ROW_PREFIX, maxCount)) {
+      entries.add(readEntry(takeProperty(name)));
+    }
+    return entries;
+  }
+
+  /** Removes and returns all deleted rows. */
+  public List<DeletedRow> takeDeletedRows() {
+    List<DeletedRow> rows = new ArrayList<>();
+    for (String name : listNames(DELETE_PREFIX, Integer.MAX_VALUE)) {
+      BinaryReader reader = takeProperty(name);
+      rows.add(
+          new DeletedRow(
+              reader.copyBytes(),
+              reader.copyBytes(),
+              reader.readValues(),
+              reader.readIndex(2) == 1));
+    }
+    return rows;
+  }
+
+  private void addEntry(
+      ByteString tableId, ByteString key, Map<ByteString, Set<ByteString>> targetKeys) {
+    String name = ROW_PREFIX + Bytes.encodeText(tableId.concat(key));
+    Map<ByteString, Set<ByteString>> allKeys =
+        store.readProperty(name) instanceof ByteString stored
+            ? readEntry(new BinaryReader(stored)).formerTargetKeys()
+            : new LinkedHashMap<>();
+    targetKeys.forEach(
+        (ruleId, keys) ->
+            allKeys.computeIfAbsent(ruleId, id -> new LinkedHashSet<>()).addAll(keys));
+    BinaryWriter writer = createWriter(tableId, key);
+    allKeys.forEach(
+        (ruleId, keys) -> {
+          writer.writeBytes(ruleId);
+          writer.writeNumber(keys.size());
+          keys.forEach(writer::writeBytes);
+        });
+    addProperty(name, writer.takeBytes());
+  }
+
+  private static Entry readEntry(BinaryReader reader) {
+    Entry entry = new Entry(reader.copyBytes(), reader.copyBytes(), new LinkedHashMap<>());
+    while (reader.hasRemaining()) {
+      Set<ByteString> keys = new LinkedHashSet<>();
+      entry.formerTargetKeys().put(reader.copyBytes(), keys);
+      for (int count = reader.readCount(); count > 0; count--) {
+        keys.add(reader.copyBytes());
+      }
+    }
+    return entry;
+  }
+
+  private static BinaryWriter createWriter(ByteString tableId, ByteString key) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeBytes(tableId);
+    writer.writeBytes(key);
+    return writer;
+  }
+
+  private void addProperty(String name, ByteString value) {
+    store.writeProperty(name, value);
+    additionCount++;
+    listener.run();
+  }
+
+  private BinaryReader takeProperty(String name) {
+    ByteString value = (ByteString) requireNonNull(store.readProperty(name));
+    store.deleteProperty(name);
+    return new BinaryReader(value);
+  }
+
+  private List<String> listNames(String prefix, int maxCount) {
+    List<String> names = new ArrayList<>();
+    store
+        .getConnection()
+        .queryRows(
+            "SELECT name FROM _dundb_properties WHERE name > ?1 AND name < ?1 || '~' LIMIT ?2",
+            prefix,
+            (long) maxCount)
+        .forEach(row -> names.add((String) row.get(0)));
+    return names;
+  }
+
+  /** Adds the changed rows of one table that need it to the backlog. It reads no row and no SQL. */
+  public final class TableObserver {
+
+    private final NamedMigrations migrations;
+    private final CatalogTable table;
+
+    /** The rules that have marks, by the column of those. */
+    private final Map<String, RowRule> rules = new LinkedHashMap<>();
+
+    private @Nullable Boolean awaitsScan;
+
+    private TableObserver(NamedMigrations migrations, CatalogTable table) {
+      this.migrations = migrations;
+      this.table = table;
+      for (RowRule rule : migrations.getRules(table.getId())) {
+        if (rule.kind() != ParsedStatement.Kind.DELETE) {
+          rules.put(rule.createMarkColumnId(), rule);
+        }
+      }
+    }
+
+    /** Call for each {@code change} of a row, which turns {@code before} into {@code after}. */
+    public void observeChange(ByteString key, RowState before, RowState change, RowState after) {
+      Map<ByteString, Set<ByteString>> formerKeys = new LinkedHashMap<>(0);
+      rules.forEach(
+          (markColumnId, rule) -> {
+            Cell mark = RuleInputs.findMark(after, markColumnId);
+            for (RowState state : List.of(before, change)) {
+              Cell former = state.cells().get(markColumnId);
+              if (former != null
+                  && !rule.isDistinct()
+                  && (mark == null
+                      || MigrationStage.computeRunFingerprint(mark.version())
+                          != MigrationStage.computeRunFingerprint(former.version()))) {
+                formerKeys
+                    .computeIfAbsent(rule.id(), id -> new LinkedHashSet<>())
+                    .addAll(RuleInputs.listTargetKeys(former));
+              }
+            }
+            if (before.cells().containsKey(markColumnId) && hasCounterResult(change, rule)) {
+              formerKeys.putIfAbsent(rule.id(), new LinkedHashSet<>());
+            }
+          });
+      if (!formerKeys.isEmpty() || (isPending(after) && !awaitsScan())) {
+        addEntry(table.getId(), key, formerKeys);
+      }
+    }
+
+    /** Call before the merge of {@code change}, which can come from a migration's DELETE. */
+    void observeDelete(ByteString key, RowState before, RowState change, Causality causality) {
+      if (!migrations.hasDeletes() || !before.isVisible() || !hasDeleteResult(change)) {
+        return;
+      }
+      Map<String, @Nullable Object> values = new HashMap<>();
+      Set<String> columnIds = before.listColumns();
+      Increments.listTotals(before.cells().get(Increments.COLUMN_ID))
+          .forEach(total -> columnIds.add(total.columnId()));
+      boolean hasUnseenChange = false;
+      for (String columnId : columnIds) {
+        Cell cell = before.findVisibleCell(columnId);
+        if (!columnId.startsWith(Names.INTERNAL_PREFIX)
+            && (cell != null || Increments.findSum(before, columnId) != null)) {
+          values.put(
+              columnId,
+              Increments.addSum(before, columnId, cell == null ? (Object) 0L : cell.value()));
+        }
+        hasUnseenChange |=
+            cell != null
+                && causality.isStoredValueConcurrent(
+                    cell.version(),
+                    true,
+                    () ->
+                        LostWrites.computeId(
+                            table.getId(), key, columnId, cell.version().author()));
+      }
+      BinaryWriter writer = createWriter(table.getId(), key);
+      writer.writeValues(values);
+      writer.writeNumber(hasUnseenChange ? 1 : 0);
+      String name = DELETE_PREFIX + Bytes.encodeText(table.getId().concat(key));
+      if (store.readProperty(name) == null) {
+        addProperty(name, writer.takeBytes());
+      }
+    }
+
+    private boolean hasDeleteResult(RowState change) {
+      return (change.base().kind() == Base.Kind.DELETE
+              && migrations.isDeleteResult(change.base().version()))
+          || change.cells().values().stream()
+              .anyMatch(cell -> migrations.isDeleteResult(cell.version()));
+    }
+
+    /** Of two concurrent totals, the merge can keep the one from the older inputs. */
+    private static boolean hasCounterResult(RowState change, RowRule rule) {
+      Cell increments = change.cells().get(Increments.COLUMN_ID);
+      return increments != null && MigrationStage.getStage(increments.version()) == rule.stage();
+    }
+
+    private List<ByteString> listPendingKeys() {
+      List<ByteString> keys = new ArrayList<>();
+      store
+          .getRows(table.getId())
+          .scanStates(
+              (key, state) -> {
+                if (isPending(state)) {
+                  keys.add(key);
+                }
+              });
+      return keys;
+    }
+
+    private boolean isPending(RowState state) {
+      if (state.isVisible()) {
+        for (Map.Entry<String, RowRule> rule : rules.entrySet()) {
+          if (new RuleInputs(
+                  rule.getValue(), rule.getKey(), table, table.getAliases().mergeValues(state))
+              .isPending()) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    private boolean awaitsScan() {
+      if (awaitsScan == null) {
+        awaitsScan = store.readProperty(SCAN_PREFIX + Bytes.encodeText(table.getId())) != null;
+      }
+      return awaitsScan;
+    }
+  }
+}

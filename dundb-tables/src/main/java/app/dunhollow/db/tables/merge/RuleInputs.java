@@ -1,0 +1,158 @@
+package app.dunhollow.db.tables.merge;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.RowRule;
+import com.google.protobuf.ByteString;
+import java.util.LinkedHashSet;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The versions of the values that a {@link RowRule} reads in one row. An input is <em>earlier</em>
+ * if its author did not know the rule's migration; only such an input changes a result.
+ *
+ * <p>A rule's <em>mark</em> is a cell of the source row with the version of its results. That
+ * version follows the latest earlier input, and its salt has a hash of all of them.
+ */
+public final class RuleInputs {
+
+  private final RowRule rule;
+  private final RowState state;
+  private final @Nullable Cell mark;
+  private @Nullable Version latestEarlier;
+  private boolean hasLaterInput;
+  private int hash;
+
+  /** {@code table} is the group's definition of the source, and {@code state} a visible row. */
+  public RuleInputs(RowRule rule, String markColumnId, CatalogTable table, RowState state) {
+    this.rule = rule;
+    this.state = state;
+    mark = findMark(state, markColumnId);
+    if (isEarlier(state.base().version())) {
+      addVersion(state.base().version());
+    }
+    for (String storedId : rule.inputIds().values()) {
+      Cell cell = state.findVisibleCell(storedId);
+      // Only an app that does not know the migration can write a column that the group has dropped.
+      Cell sum = Increments.findSum(state, storedId);
+      boolean isDropped = sum != null && table.findStoredColumn(storedId) == null;
+      Version version = cell == null ? state.base().version() : cell.version();
+      if (isEarlier(version) || !isDropped) {
+        addVersion(version);
+      }
+      if (sum != null) {
+        addSum(sum, isDropped);
+      }
+    }
+  }
+
+  /** Returns the mark of a visible row, or null. */
+  public static @Nullable Cell findMark(RowState state, String markColumnId) {
+    return state.isVisible() && state.cells().containsKey(markColumnId)
+        ? state.findVisibleCell(markColumnId)
+        : null;
+  }
+
+  /** Returns the keys of the rows that an INSERT has derived from the row with {@code mark}. */
+  public static Set<ByteString> listTargetKeys(@Nullable Cell mark) {
+    Set<ByteString> keys = new LinkedHashSet<>();
+    if (mark != null && mark.value() instanceof ByteString bytes) {
+      try {
+        for (BinaryReader reader = new BinaryReader(bytes); reader.hasRemaining(); ) {
+          ByteString key = reader.copyBytes();
+          MalformedDataException.checkData(!RowKeys.decodeKey(key).isEmpty(), "empty key");
+          keys.add(key);
+        }
+      } catch (MalformedDataException e) {
+        return Set.of();
+      }
+    }
+    return keys;
+  }
+
+  /** Returns whether the row has an earlier input from which its results do not derive. */
+  public boolean isPending() {
+    if (latestEarlier == null || mark == null) {
+      return latestEarlier != null;
+    }
+    return hasLaterInput
+        ? latestEarlier.isAfter(mark.version())
+        : mark.version().salt() != getSalt();
+  }
+
+  /** Returns whether the row still has all the values from which its results derive. */
+  public boolean hasOnlyEarlierInputs() {
+    return latestEarlier != null && !hasLaterInput;
+  }
+
+  public @Nullable Cell getMark() {
+    return mark;
+  }
+
+  /** Returns the version of the latest earlier input. */
+  public Version getBasis() {
+    return latestEarlier == null ? state.base().version() : latestEarlier;
+  }
+
+  /**
+   * Returns whether {@code result} is the copy of an earlier input that is newer than {@code edit}.
+   */
+  public boolean isNewerInput(@Nullable Object result, Version edit) {
+    return rule.inputIds().values().stream()
+        .map(state::findVisibleCell)
+        .anyMatch(
+            cell ->
+                cell != null
+                    && isEarlier(cell.version())
+                    && cell.version().isAfter(edit)
+                    && (rule.inputIds().size() == 1 || Objects.equals(cell.value(), result)));
+  }
+
+  /** Returns the version of new results, which also exceeds {@code held}. */
+  public Version createVersion(Version held, MachineId author) {
+    Version highest =
+        Version.max(
+            held,
+            Version.max(getBasis(), Version.max(state.base().version(), state.base().floor())));
+    return (mark == null ? highest : Version.max(highest, mark.version()))
+        .createNext(0, author, getSalt());
+  }
+
+  public boolean isEarlier(Version version) {
+    return MigrationStage.getStage(version) < rule.stage();
+  }
+
+  private long getSalt() {
+    return MigrationStage.addToSalt(rule.stage(), Integer.toUnsignedLong(hash));
+  }
+
+  private void addVersion(Version version) {
+    if (isEarlier(version)) {
+      latestEarlier = latestEarlier == null ? version : Version.max(latestEarlier, version);
+      hash = 31 * hash + MigrationStage.computeRunFingerprint(version);
+    } else {
+      hasLaterInput = true;
+    }
+  }
+
+  /** The version of {@code sum} is that of the latest increment of any column of the row. */
+  private void addSum(Cell sum, boolean isDropped) {
+    if (isDropped || isEarlier(sum.version())) {
+      Version version = isEarlier(sum.version()) ? sum.version() : state.base().version();
+      latestEarlier = latestEarlier == null ? version : Version.max(latestEarlier, version);
+      hash = 31 * hash + Objects.hashCode(sum.value());
+    } else {
+      hasLaterInput = true;
+    }
+  }
+}

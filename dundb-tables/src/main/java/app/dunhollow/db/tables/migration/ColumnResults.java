@@ -1,0 +1,185 @@
+package app.dunhollow.db.tables.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.merge.RuleInputs;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.RowRule;
+import app.dunhollow.db.tables.storage.TableRows;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the changes with which an UPDATE of a named migration fills its columns of one row. */
+final class ColumnResults {
+
+  private final RowRule rule;
+  private final CatalogTable table;
+  private final TableRows rows;
+  private final RuleEvaluator evaluator;
+  private final MachineId author;
+  private final String markColumnId;
+
+  /** {@code table} is the group's definition of the table of {@code rows}. */
+  ColumnResults(
+      RowRule rule, CatalogTable table, TableRows rows, RuleEvaluator evaluator, MachineId author) {
+    this.rule = rule;
+    this.table = table;
+    this.rows = rows;
+    this.evaluator = evaluator;
+    this.author = author;
+    markColumnId = rule.createMarkColumnId();
+  }
+
+  /** Returns the results of a pending row with its mark, and otherwise corrections of counters. */
+  List<RowUpdate> listUpdates(ByteString key, RowState state, RuleInputs inputs) {
+    boolean isPending = inputs.isPending();
+    if (!isPending
+        && !(inputs.hasOnlyEarlierInputs()
+            && rule.target().columns().stream().anyMatch(Column::isCounter))) {
+      return List.of();
+    }
+    Version held = Version.ZERO;
+    for (String storedId : rule.outputIds().values()) {
+      Cell cell = state.cells().get(storedId);
+      held =
+          cell != null && MigrationStage.isResult(cell.version())
+              ? Version.max(held, cell.version())
+              : held;
+    }
+    Version version = inputs.createVersion(held, author);
+    Iterator<@Nullable Object> values = evaluateRow(key, state).iterator();
+    Map<String, Cell> cells = new LinkedHashMap<>();
+    RowState increments = RowState.EMPTY;
+    // An edit that a result replaces is not named, so that its author gets a conflict.
+    Set<Integer> overwritten = new HashSet<>();
+    int outputIndex = 0;
+    for (Map.Entry<String, String> output : rule.outputIds().entrySet()) {
+      Object value = values.next();
+      Column column = requireNonNull(rule.target().findColumn(output.getKey()));
+      if (column.isCounter()) {
+        long amount = toCount(value) - findInitialCount(key, state, inputs, column, outputIndex);
+        increments = increments.merge(createTotal(state, output.getValue(), amount, version));
+      } else if (isPending && !hasLaterEdit(state, inputs, column, output.getValue())) {
+        cells.put(output.getValue(), new Cell(version, value));
+        Cell replaced = state.findVisibleCell(output.getValue());
+        if (replaced != null && inputs.isEarlier(replaced.version())) {
+          overwritten.add(replaced.version().computeFingerprint());
+        }
+      }
+      outputIndex++;
+    }
+    cells.putAll(increments.cells());
+    if (isPending) {
+      cells.put(markColumnId, new Cell(version, null));
+    }
+    return cells.isEmpty()
+        ? List.of()
+        : List.of(new RowUpdate(table.getId(), key, new RowState(Base.NONE, cells), overwritten));
+  }
+
+  /** Returns whether an app has written the output after the inputs that may replace it. */
+  private boolean hasLaterEdit(RowState state, RuleInputs inputs, Column column, String storedId) {
+    Cell cell = state.findVisibleCell(storedId);
+    if (cell == null
+        || (state.cells().containsKey(storedId)
+            && MigrationStage.getStage(cell.version()) <= rule.stage()
+            && MigrationStage.isResult(cell.version()))) {
+      return false;
+    }
+    // An app that does not know the column inserts its default.
+    if (cell.version().equals(state.base().version())
+        && inputs.isEarlier(cell.version())
+        && isDefault(storedId, cell.value())) {
+      return false;
+    }
+    Cell replaced =
+        rule.replacesColumn(column.id())
+            ? state.findVisibleCell(requireNonNull(rule.inputIds().get(column.id())))
+            : null;
+    return rule.replacesColumn(column.id())
+        ? replaced == null || !replaced.version().isAfter(cell.version())
+        : !inputs.getBasis().isAfter(cell.version());
+  }
+
+  private boolean isDefault(String storedId, @Nullable Object value) {
+    List<Column> columns = new ArrayList<>();
+    Optional.ofNullable(table.findStoredColumn(storedId)).ifPresent(columns::add);
+    table.getColumnHistory().formerColumns().stream()
+        .filter(former -> former.storedId().equals(storedId))
+        .forEach(former -> columns.add(former.column()));
+    return value == null
+        || columns.stream()
+            .anyMatch(column -> !column.constantDefault() || rows.isInsertDefault(column, value));
+  }
+
+  /** Returns the part of a counter's result that the row's insert already accounts for. */
+  private long findInitialCount(
+      ByteString key, RowState state, RuleInputs inputs, Column column, int outputIndex) {
+    if (!inputs.isEarlier(state.base().version())) {
+      return toCount(evaluateRow(key, new RowState(state.base(), Map.of())).get(outputIndex));
+    }
+    String storedId = rule.outputIds().get(column.id());
+    return toCount(
+        state.base().values().containsKey(storedId)
+            ? state.base().values().get(storedId)
+            : evaluator.getAbsentValue(column.id()));
+  }
+
+  /**
+   * A counter's result is the total of a session that all devices share. So increments add to it,
+   * and a reset cancels only the part that its author saw.
+   */
+  private RowState createTotal(RowState state, String storedId, long amount, Version version) {
+    Increments.SessionTotal slot =
+        new Increments.SessionTotal(
+            state.base().anchor(),
+            version,
+            storedId,
+            rule.id().asReadOnlyByteBuffer().getLong(),
+            0,
+            0);
+    Increments.SessionTotal held =
+        Increments.listTotals(state.cells().get(Increments.COLUMN_ID)).stream()
+            .filter(slot::hasSlotOf)
+            .findAny()
+            .orElse(slot);
+    return held.sum() == amount
+        ? RowState.EMPTY
+        : new RowState(
+            Base.NONE,
+            Map.of(
+                Increments.COLUMN_ID,
+                Increments.createCell(slot.withCount(held.count() + 1, amount), version)));
+  }
+
+  private List<@Nullable Object> evaluateRow(ByteString key, RowState state) {
+    List<List<@Nullable Object>> results = evaluator.evaluateRow(key, state);
+    return results.get(0);
+  }
+
+  private static long toCount(@Nullable Object value) {
+    if (value instanceof Long count) {
+      return count;
+    }
+    throw new ConstraintViolationException(
+        "The migration's result for a counter is no integer; use CAST(... AS INTEGER)");
+  }
+}

@@ -1,0 +1,300 @@
+package app.dunhollow.db.tables.migration;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.id.Uuids;
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.merge.RuleInputs;
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.Affinity;
+import app.dunhollow.db.tables.schema.Column;
+import app.dunhollow.db.tables.schema.RowRule;
+import app.dunhollow.db.tables.storage.TableRows;
+import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the changes with which an INSERT of a named migration fills its table from one source
+ * row. A result is a seed, so it yields to every insert and delete of an app.
+ */
+final class TableResults {
+
+  /** Derived integer keys lie below those that have been assigned since 2024. */
+  private static final int KEY_SHIFT = 5;
+
+  private final RowRule rule;
+  private final TableRows target;
+  private final RuleEvaluator evaluator;
+  private final MachineId author;
+  private final String markColumnId;
+
+  TableResults(RowRule rule, TableRows target, RuleEvaluator evaluator, MachineId author) {
+    this.rule = rule;
+    this.target = target;
+    this.evaluator = evaluator;
+    this.author = author;
+    markColumnId = rule.createMarkColumnId();
+  }
+
+  /** Returns the rows of an INSERT without a source table. */
+  List<RowUpdate> listConstantRows() {
+    List<RowUpdate> updates = new ArrayList<>();
+    evaluateRow(ByteString.EMPTY, RowState.EMPTY)
+        .forEach(
+            (key, values) -> {
+              RowState held = target.readState(key);
+              Version version =
+                  held.base()
+                      .anchor()
+                      .createNext(0, author, MigrationStage.addToSalt(rule.stage(), 0));
+              if (canInsert(held)) {
+                updates.add(createUpdate(key, createSeed(held, version, values), Map.of()));
+              }
+            });
+    return updates;
+  }
+
+  /**
+   * Returns the results of a pending source row with its mark. For any other, they correct what
+   * concurrent runs with different inputs have left.
+   *
+   * @param formerKeys the rows that earlier results of this source row have listed
+   */
+  List<RowUpdate> listUpdates(
+      ByteString sourceKey, RowState state, RuleInputs inputs, Set<ByteString> formerKeys) {
+    boolean isPending = inputs.isPending();
+    Set<ByteString> outdatedKeys = new LinkedHashSet<>(formerKeys);
+    outdatedKeys.addAll(RuleInputs.listTargetKeys(inputs.getMark()));
+    if (!isPending && !inputs.hasOnlyEarlierInputs()) {
+      outdatedKeys.removeAll(RuleInputs.listTargetKeys(inputs.getMark()));
+      return inputs.getMark() == null && !inputs.isEarlier(state.base().version())
+          ? List.of()
+          : listDeletes(sourceKey, outdatedKeys);
+    }
+    Map<ByteString, Map<String, @Nullable Object>> results = evaluateRow(sourceKey, state);
+    outdatedKeys.removeAll(results.keySet());
+    List<RowUpdate> updates = listDeletes(sourceKey, outdatedKeys);
+    Map<ByteString, RowState> heldStates = new HashMap<>();
+    results.keySet().forEach(key -> heldStates.put(key, target.readState(key)));
+    Version version =
+        inputs.createVersion(
+            heldStates.values().stream()
+                .map(this::findVersionToExceed)
+                .reduce(Version.ZERO, Version::max),
+            author);
+    BinaryWriter keys = new BinaryWriter();
+    results.forEach(
+        (key, values) -> {
+          RowState held = requireNonNull(heldStates.get(key));
+          Base base =
+              canInsert(held)
+                  ? createSeed(held, version, rule.isDistinct() ? values : Collections.emptyMap())
+                  : Base.NONE;
+          Map<String, Cell> cells = new LinkedHashMap<>();
+          if (!rule.isDistinct() && (base.hasRow() || isOwnResult(held))) {
+            keys.writeBytes(key);
+            values.put(markColumnId, hashKey(sourceKey));
+            values.forEach(
+                (storedId, value) -> {
+                  if (base.hasRow()
+                      || replacesCell(held.findVisibleCell(storedId), value, inputs)) {
+                    cells.put(storedId, new Cell(version, value));
+                  }
+                });
+          }
+          if (base.hasRow() || !cells.isEmpty()) {
+            updates.add(createUpdate(key, base, cells));
+          }
+        });
+    if (isPending) {
+      Cell mark = new Cell(version, keys.getSize() == 0 ? null : keys.toByteString());
+      updates.add(
+          new RowUpdate(
+              rule.sourceId(),
+              sourceKey,
+              new RowState(Base.NONE, Map.of(markColumnId, mark)),
+              Set.of()));
+    }
+    return updates;
+  }
+
+  /**
+   * The results stay if an app that knows the migration deletes their source row. Its device lists
+   * them under the tombstone, so that those of a concurrent run with other inputs can be deleted.
+   */
+  List<RowUpdate> listUpdatesAfterDelete(
+      ByteString sourceKey, RowState tombstone, Set<ByteString> formerKeys) {
+    String columnId = markColumnId + "d";
+    Version delete = tombstone.base().version();
+    Cell kept = tombstone.cells().get(columnId);
+    if (kept != null && kept.value() instanceof ByteString hashes) {
+      Set<Long> keptHashes = new HashSet<>();
+      BinaryReader reader = new BinaryReader(hashes);
+      for (int count = hashes.size() / Integer.BYTES; count > 0; count--) {
+        keptHashes.add((long) (int) reader.readFixed(Integer.BYTES));
+      }
+      Set<ByteString> outdatedKeys = new LinkedHashSet<>(formerKeys);
+      outdatedKeys.removeIf(key -> keptHashes.contains(hashKey(key)));
+      return listDeletes(sourceKey, outdatedKeys);
+    }
+    if (!delete.author().equals(author) || MigrationStage.isResult(delete)) {
+      return List.of();
+    }
+    BinaryWriter hashes = new BinaryWriter();
+    formerKeys.forEach(key -> hashes.writeFixed(hashKey(key), Integer.BYTES));
+    Cell cell =
+        new Cell(
+            delete.createNext(0, author, MigrationStage.addToSalt(rule.stage(), 0)),
+            hashes.toByteString());
+    return List.of(
+        new RowUpdate(
+            rule.sourceId(), sourceKey, new RowState(Base.NONE, Map.of(columnId, cell)), Set.of()));
+  }
+
+  /**
+   * Deletes those of {@code keys} that derive from {@code sourceKey}, unless an app has edited
+   * them.
+   */
+  List<RowUpdate> listDeletes(ByteString sourceKey, Set<ByteString> keys) {
+    List<RowUpdate> updates = new ArrayList<>();
+    for (ByteString key : keys) {
+      RowState held = target.readState(key);
+      Cell origin = held.findVisibleCell(markColumnId);
+      if (isOwnResult(held)
+          && origin != null
+          && Objects.equals(origin.value(), hashKey(sourceKey))
+          && held.cells().values().stream()
+              .allMatch(cell -> MigrationStage.isResult(cell.version()))) {
+        Version version =
+            held.getHighestVersion()
+                .createNext(0, author, MigrationStage.addToSalt(rule.stage(), 0));
+        updates.add(
+            RowUpdate.forChange(
+                rule.targetId(), key, held, new RowState(Base.forDelete(version), Map.of())));
+      }
+    }
+    return updates;
+  }
+
+  private static boolean replacesCell(
+      @Nullable Cell held, @Nullable Object value, RuleInputs inputs) {
+    if (held == null) {
+      return true;
+    }
+    // An edit of one result must survive the changes of the inputs of the others.
+    return MigrationStage.isResult(held.version())
+        ? inputs.isPending() || !Objects.equals(held.value(), value)
+        : inputs.isPending() && inputs.isNewerInput(value, held.version());
+  }
+
+  /** Returns whether {@code held} has no row, and no delete by an app that knew the migration. */
+  private boolean canInsert(RowState held) {
+    return !held.isVisible() && MigrationStage.getStage(held.base().version()) <= rule.stage();
+  }
+
+  private boolean isOwnResult(RowState held) {
+    return held.isVisible() && MigrationStage.getStage(held.base().version()) == rule.stage();
+  }
+
+  private Version findVersionToExceed(RowState held) {
+    Version highest = canInsert(held) || isOwnResult(held) ? held.base().anchor() : Version.ZERO;
+    for (Cell cell : held.cells().values()) {
+      highest =
+          MigrationStage.getStage(cell.version()) == rule.stage()
+              ? Version.max(highest, cell.version())
+              : highest;
+    }
+    return highest;
+  }
+
+  private static Base createSeed(
+      RowState held, Version version, Map<String, @Nullable Object> values) {
+    return new Base(Base.Kind.SEED, held.base().anchor(), version, held.base().anchor(), values);
+  }
+
+  private RowUpdate createUpdate(ByteString key, Base base, Map<String, Cell> cells) {
+    return new RowUpdate(rule.targetId(), key, new RowState(base, cells), Set.of());
+  }
+
+  /** Returns the values by stored id of each result, by its key. */
+  private Map<ByteString, Map<String, @Nullable Object>> evaluateRow(
+      ByteString sourceKey, RowState state) {
+    Map<ByteString, Map<String, @Nullable Object>> results = new LinkedHashMap<>();
+    List<String> columnIds = new ArrayList<>(rule.outputIds().keySet());
+    int rowIndex = 0;
+    for (List<@Nullable Object> row : evaluator.evaluateRow(sourceKey, state)) {
+      Map<String, @Nullable Object> values = new LinkedHashMap<>();
+      for (int index = 0; index < row.size(); index++) {
+        if (!rule.target().keyIds().contains(columnIds.get(index))) {
+          values.put(requireNonNull(rule.outputIds().get(columnIds.get(index))), row.get(index));
+        }
+      }
+      BinaryWriter origin = new BinaryWriter();
+      if (rule.isDistinct() && !sourceKey.isEmpty()) {
+        row.forEach(origin::writeValue);
+      } else {
+        origin.writeBytes(sourceKey);
+        origin.writeNumber(rowIndex++);
+      }
+      List<Object> key = new ArrayList<>();
+      for (Column column : rule.target().listKeyColumns()) {
+        int index = columnIds.indexOf(column.id());
+        Object value =
+            index >= 0 && row.get(index) != null
+                ? row.get(index)
+                : deriveKeyValue(column, origin.toByteString());
+        if (value == null || !column.acceptsKey(value)) {
+          throw new ConstraintViolationException(
+              "The migration gives the key column "
+                  + rule.target().name()
+                  + "."
+                  + column.name()
+                  + " no value of its type");
+        }
+        key.add(value);
+      }
+      ByteString encodedKey = RowKeys.encodeKey(key);
+      Limits.checkLimit("Primary key size in bytes", encodedKey.size(), Limits.MAX_KEY_BYTES);
+      results.putIfAbsent(encodedKey, values);
+    }
+    return results;
+  }
+
+  /** Returns null unless {@code column} is an assigned key, or has a random default. */
+  private @Nullable Object deriveKeyValue(Column column, ByteString origin) {
+    ByteBuffer hash =
+        Hashes.computeHash(
+                "dundb/migration-key/1", rule.id(), ByteString.copyFromUtf8(column.id()), origin)
+            .asReadOnlyByteBuffer();
+    if (rule.target().keyIds().size() == 1 && column.affinity() == Affinity.INTEGER) {
+      return hash.getLong() >>> KEY_SHIFT;
+    }
+    return column.constantDefault() ? null : Uuids.formatVersion4(hash.getLong(), hash.getLong());
+  }
+
+  private static Long hashKey(ByteString key) {
+    return (long) Hashes.computeHash("dundb/migration-row/1", key).asReadOnlyByteBuffer().getInt();
+  }
+}
