@@ -96,7 +96,7 @@ class NamedMigrationSyncTest {
   }
 
   @Test
-  void conversionInPlaceNeedsFeatureLevelTwo() {
+  void conversionInPlaceAndPositionsInDefinitionsNeedFeatureLevelTwo() {
     Group founder =
         devices
             .openDevice("founder", builder -> builder.maxFeatureLevel(1))
@@ -108,5 +108,9 @@ class NamedMigrationSyncTest {
     assertThatThrownBy(() -> founder.migrate("capitalize", CAPITALIZE))
         .isInstanceOf(FeatureLevelException.class);
     assertThat(founder.getMigrationNames()).containsExactly("add");
+    assertThat(founder.query("SELECT position_between(NULL, NULL)").rows()).hasSize(1);
+    assertThatThrownBy(
+            () -> founder.execute("CREATE VIEW next AS SELECT position_between(NULL, NULL)"))
+        .isInstanceOf(FeatureLevelException.class);
   }
 }

@@ -20,6 +20,7 @@ import app.dunhollow.db.tables.merge.OwnAuthors;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.merge.TableConflict;
+import app.dunhollow.db.tables.position.PositionFunction;
 import app.dunhollow.db.tables.query.ReadSnapshot;
 import app.dunhollow.db.tables.query.ReaderPool;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -122,8 +123,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     this.file = file;
     this.environment = environment;
     this.listener = listener;
+    Consumer<SqlConnection> addFunctions =
+        target -> PositionFunction.register(target, self, environment.random());
     connection = new SqlConnection(file, false, environment, damageListener);
     try {
+      addFunctions.accept(connection);
       connection.checkWalMatches();
       DatabaseFormat.initialize(connection);
       store = new TableStore(groupId, connection);
@@ -140,7 +144,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     versions = new VersionSource(self, environment);
     ownAuthors = new OwnAuthors(connection, self);
     merger = new Merger(store, ownAuthors, versions.getSessions(), environment.clock());
-    readers = new ReaderPool(file, environment, damageListener);
+    readers = new ReaderPool(file, environment, damageListener, addFunctions);
     committedCatalog = store.getCatalog();
     committedGroupName = store.readGroupName();
     checkpointer = new Checkpointer(connection, file, environment);

@@ -1,17 +1,22 @@
 package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.Tokenizer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Runs each recipe of docs/data-modelling.md. Its SQL blocks are read from that page. */
 class DataModellingTest extends TwoDeviceFixture {
@@ -86,19 +91,62 @@ class DataModellingTest extends TwoDeviceFixture {
   }
 
   @Test
-  void itemFitsBetweenTwoConcurrentInsertsAtOneIndex() {
-    shareStatements(
-        "CREATE TABLE items (id TEXT PRIMARY KEY, position REAL)",
-        "INSERT INTO items VALUES ('a', 0), ('b', 1)");
-    String insertAtIndex =
-        "INSERT INTO items SELECT ?, min(position) + ? * (max(position) - min(position)) FROM (SELECT position FROM items ORDER BY position, id LIMIT 2 OFFSET ? - 1)";
-    Random random = new Random(1);
-    executeLater(first, insertAtIndex, "c", random.nextDouble(), 1);
-    executeLater(second, insertAtIndex, "d", random.nextDouble(), 1);
+  void concurrentRunsOfListItemsStayTogether() {
+    shareStatements("CREATE TABLE items (id TEXT PRIMARY KEY, position TEXT NOT NULL)");
+    String append = "INSERT INTO items SELECT ?, position_between(max(position), NULL) FROM items";
+    String insertBefore =
+        "INSERT INTO items SELECT ?1, position_between((SELECT max(position) FROM items WHERE position < next.position), position) FROM items AS next WHERE id = ?2";
+    List.of("A", "B", "C").forEach(id -> executeLater(first, append, id));
+    second.receiveFrom(first);
+    for (int number = 1; number <= 50; number++) {
+      executeLater(first, insertBefore, "x" + number, "C");
+      executeLater(second, insertBefore, "y" + number, "C");
+    }
+    executeLater(
+        second,
+        "UPDATE items SET position = position_between(NULL, (SELECT min(position) FROM items)) WHERE id = ?",
+        "B");
     first.receiveFrom(second);
-    executeLater(first, insertAtIndex, "e", random.nextDouble(), 2);
+    second.receiveFrom(first);
 
-    assertSyncedRows("SELECT id FROM items ORDER BY position, id LIMIT 1 OFFSET 2", "[[e]]");
+    String xs =
+        IntStream.rangeClosed(1, 50).mapToObj(number -> "x" + number).collect(Collectors.joining());
+    String ys = xs.replace('x', 'y');
+    String sql = "SELECT group_concat(id, '' ORDER BY position) FROM items";
+    assertThat(first.query(sql))
+        .isEqualTo(second.query(sql))
+        .isIn("[[BA" + xs + ys + "C]]", "[[BA" + ys + xs + "C]]");
+  }
+
+  @Test
+  void numericPositionsMigrateToText() {
+    shareStatements(
+        "CREATE TABLE items (id TEXT PRIMARY KEY, rank REAL)",
+        "INSERT INTO items VALUES ('a', -2), ('b', 0.5), ('c', 0.5), ('d', 10)");
+    first.migrate(
+        "positions",
+        "ALTER TABLE items ADD position TEXT; UPDATE items SET position = printf('%!023.12f', rank + 1000) || id");
+    first.execute(
+        "INSERT INTO items (id, position) SELECT 'x', position_between(min(position), max(position)) FROM items WHERE id IN ('b', 'c')");
+
+    assertSyncedRows("SELECT group_concat(id, '' ORDER BY position) FROM items", "[[abxcd]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'b', 'a' | lower does not sort before upper",
+        "'a', 'a' | lower does not sort before upper",
+        "1.5, NULL | lower is neither TEXT nor NULL",
+        "NULL, '' | upper is empty",
+        "NULL | the argument count is 1"
+      })
+  void invalidBoundsOfAPositionAreRefused(String arguments, String message) {
+    assertThatThrownBy(() -> first.execute("SELECT position_between(" + arguments + ")"))
+        .isInstanceOf(InvalidSqlException.class)
+        .hasMessageContaining(message);
   }
 
   @Test

@@ -309,6 +309,9 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     ByteString encodedResults =
         idempotencyKey == null ? ByteString.EMPTY : IdempotencyRecord.encodeResults(results);
     LocalTransaction.Output output = transaction.finish();
+    if (transaction.definesPositionCall()) {
+      replica.ensureFeatureLevel(2, "A trigger, view or default with position_between");
+    }
     try {
       Supplier<LocalCommit> commit =
           output == null ? () -> new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);

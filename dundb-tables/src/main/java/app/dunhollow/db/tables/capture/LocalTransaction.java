@@ -13,6 +13,7 @@ import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.position.PositionGenerator;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.KeyedRow;
@@ -29,6 +30,7 @@ import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.schema.TableCopy;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import app.dunhollow.db.tables.storage.SearchIndexes;
 import app.dunhollow.db.tables.storage.SqlConnection;
@@ -39,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -369,6 +372,15 @@ public final class LocalTransaction {
     payloads.addAll(migration.finishPayloads());
     ByteString last = payloads.remove(payloads.size() - 1);
     return new Output(last, CommitPayload.needsAdmin(groupName, schemaChanges), payloads);
+  }
+
+  /** Returns whether a new definition calls a function that feature level 1 lacks. */
+  public boolean definesPositionCall() {
+    return schema.getChanges().stream()
+        .anyMatch(
+            change ->
+                StatementNames.containsAny(
+                    change.definition().toSql(), Set.of(PositionGenerator.FUNCTION_NAME)));
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */

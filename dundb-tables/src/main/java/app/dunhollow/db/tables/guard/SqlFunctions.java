@@ -17,7 +17,7 @@ final class SqlFunctions {
           abs char coalesce concat concat_ws format glob hex if ifnull iif instr length like
           likelihood likely lower ltrim max min nullif octet_length printf quote random randomblob
           replace round rtrim sign sqlite_version substr substring trim typeof unhex unicode unistr
-          unistr_quote unlikely upper uuid zeroblob last_insert_rowid
+          unistr_quote unlikely upper uuid zeroblob last_insert_rowid position_between
           avg count group_concat median percentile percentile_cont percentile_disc stdev string_agg
           sum total variance
           cume_dist dense_rank first_value lag last_value lead nth_value ntile percent_rank rank

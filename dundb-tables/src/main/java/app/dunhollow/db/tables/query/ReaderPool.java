@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,17 @@ public final class ReaderPool implements AutoCloseable {
   private final Path file;
   private final Environment environment;
   private final DamageListener damageListener;
+  private final Consumer<SqlConnection> addFunctions;
   private final Deque<SqlConnection> idleConnections = new ArrayDeque<>();
   private int borrowedCount;
   private boolean closed;
 
-  public ReaderPool(Path file, Environment environment, DamageListener damageListener) {
+  public ReaderPool(
+      Path file,
+      Environment environment,
+      DamageListener damageListener,
+      Consumer<SqlConnection> addFunctions) {
+    this.addFunctions = addFunctions;
     this.damageListener = damageListener;
     this.file = file;
     this.environment = environment;
@@ -109,6 +116,7 @@ public final class ReaderPool implements AutoCloseable {
     SqlConnection connection = idleConnections.poll();
     if (connection == null) {
       connection = new SqlConnection(file, true, environment, damageListener);
+      addFunctions.accept(connection);
     }
     borrowedCount++;
     return connection;

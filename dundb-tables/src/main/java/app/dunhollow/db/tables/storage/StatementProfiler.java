@@ -25,6 +25,7 @@ final class StatementProfiler {
           "random",
           "randomblob",
           "uuid",
+          "position_between",
           "date",
           "time",
           "datetime",
