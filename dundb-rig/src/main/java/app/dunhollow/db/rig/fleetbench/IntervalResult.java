@@ -138,6 +138,12 @@ record IntervalResult(
             devices.sentBytes() / seconds / 1e6,
             devices.receivedBytes() / seconds / 1e6,
             udpDropRate));
+    if (devices.omittedConnectionCount() > 0) {
+      lines.add(
+          "  the generator lacked descriptors for "
+              + devices.omittedConnectionCount()
+              + " TCP connections");
+    }
     if (!hosts.isEmpty()) {
       lines.add(
           String.format(

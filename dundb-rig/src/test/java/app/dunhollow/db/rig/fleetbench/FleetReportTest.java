@@ -111,7 +111,7 @@ class FleetReportTest {
         List.of(),
         log.getHistograms(),
         Collections.nCopies(
-            2, new Usage(Map.of(), 0.1, 1, 0, 0, new DeviceShard.Sample(14, 0, 30, 0, 0, 1))),
+            2, new Usage(Map.of(), 0.1, 1, 0, 0, new DeviceShard.Sample(14, 0, 30, 0, 0, 0, 1))),
         List.of(),
         List.of(
             new WriteCheck.ExpectedGroup(

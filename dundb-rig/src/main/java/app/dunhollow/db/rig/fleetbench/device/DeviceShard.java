@@ -30,9 +30,10 @@ public final class DeviceShard implements AutoCloseable {
       long sentBytes,
       long receivedPacketCount,
       long receivedBytes,
+      long omittedConnectionCount,
       long onlineCount,
       double maxTurnMillis) {
-    public static final Sample ZERO = new Sample(0, 0, 0, 0, 0, 0);
+    public static final Sample ZERO = new Sample(0, 0, 0, 0, 0, 0, 0);
 
     public Sample addSample(Sample other) {
       return new Sample(
@@ -40,6 +41,7 @@ public final class DeviceShard implements AutoCloseable {
           sentBytes + other.sentBytes,
           receivedPacketCount + other.receivedPacketCount,
           receivedBytes + other.receivedBytes,
+          omittedConnectionCount + other.omittedConnectionCount,
           onlineCount + other.onlineCount,
           Math.max(maxTurnMillis, other.maxTurnMillis));
     }
@@ -51,6 +53,7 @@ public final class DeviceShard implements AutoCloseable {
           sentBytes - earlier.sentBytes,
           receivedPacketCount - earlier.receivedPacketCount,
           receivedBytes - earlier.receivedBytes,
+          omittedConnectionCount - earlier.omittedConnectionCount,
           onlineCount,
           maxTurnMillis);
     }
@@ -134,6 +137,7 @@ public final class DeviceShard implements AutoCloseable {
                 counts.sentBytes,
                 counts.receivedPacketCount,
                 counts.receivedBytes,
+                counts.omittedConnectionCount,
                 population.onlineDevices.size(),
                 loop.takeMaxTurnNanos() / 1e6));
   }

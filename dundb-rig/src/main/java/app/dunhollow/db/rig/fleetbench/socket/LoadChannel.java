@@ -34,8 +34,7 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
     this.reliable = reliable;
     this.listener = listener;
     if (reliable) {
-      transmitEvent(
-          () -> flow = new TcpFlow(sockets.loop, sockets.tcpBuffers, sourceAddress, server, this));
+      transmitEvent(() -> openConnection(sourceAddress));
     } else {
       flow = sockets.datagrams.openFlow(sourceAddress, server, this::onPacket);
       sockets.loop.execute(() -> listener.onOpen(this));
@@ -115,6 +114,15 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   @Override
   public void onClose(String reason) {
     receiveEvent(() -> listener.onClose(this, reason));
+  }
+
+  private void openConnection(int sourceAddress) {
+    if (ShardLoop.canOpenSocket()) {
+      flow = new TcpFlow(sockets.loop, sockets.tcpBuffers, sourceAddress, server, this);
+    } else {
+      sockets.counts.omittedConnectionCount++;
+      sockets.loop.execute(() -> onClose("The generator has no descriptor left"));
+    }
   }
 
   private boolean drawLoss() {

@@ -5,15 +5,19 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.core.runtime.Scheduler;
 import com.sun.jna.Platform;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -34,6 +38,16 @@ public final class ShardLoop implements Scheduler, AutoCloseable {
   private static final int EVENT_BYTES = Platform.isIntel() ? 12 : 16;
 
   private static final int EVENT_DATA_OFFSET = EVENT_BYTES - Long.BYTES;
+
+  /** Leaves descriptors for the process's files and full devices. */
+  private static final long MAX_SOCKET_COUNT =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount()
+          * 9
+          / 10;
+
+  /** On all loops of the process. */
+  private static final AtomicInteger SOCKET_COUNT = new AtomicInteger();
 
   private final int epollDescriptor = Syscalls.checkResult("epoll", Syscalls.epollCreate1(0));
   private final ByteBuffer events =
@@ -94,9 +108,14 @@ public final class ShardLoop implements Scheduler, AutoCloseable {
     ended.join();
   }
 
+  static boolean canOpenSocket() {
+    return SOCKET_COUNT.get() < MAX_SOCKET_COUNT;
+  }
+
   /** {@code handler} receives the socket's {@code EPOLL} bits while any of {@code mask} is set. */
   void registerSocket(int descriptor, int mask, IntConsumer handler) {
     eventHandlers.put(descriptor, handler);
+    SOCKET_COUNT.incrementAndGet();
     controlEpoll(Syscalls.EPOLL_CTL_ADD, descriptor, mask);
   }
 
@@ -105,7 +124,9 @@ public final class ShardLoop implements Scheduler, AutoCloseable {
   }
 
   void closeSocket(int descriptor) {
-    eventHandlers.remove(descriptor);
+    if (eventHandlers.remove(descriptor) != null) {
+      SOCKET_COUNT.decrementAndGet();
+    }
     Syscalls.close(descriptor);
   }
 
@@ -129,7 +150,7 @@ public final class ShardLoop implements Scheduler, AutoCloseable {
         }
       }
     } finally {
-      eventHandlers.keySet().forEach(Syscalls::close);
+      List.copyOf(eventHandlers.keySet()).forEach(this::closeSocket);
       Syscalls.close(epollDescriptor);
       ended.complete(null);
     }

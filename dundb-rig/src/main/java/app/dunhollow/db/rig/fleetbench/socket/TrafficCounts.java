@@ -6,4 +6,7 @@ public final class TrafficCounts {
   public long sentBytes;
   public long receivedPacketCount;
   public long receivedBytes;
+
+  /** The TCP connections that a device would have opened, if the process had more descriptors. */
+  public long omittedConnectionCount;
 }
