@@ -120,7 +120,7 @@ public final class FleetCall implements StreamListener {
       case SYNC_GROUP_ID -> List.of(request.getSyncGroupId());
       case DIGEST_GROUP_ID -> List.of(request.getDigestGroupId());
       case COPY -> request.getCopy().getGroupIdsList();
-      case KIND_NOT_SET -> List.of();
+      case RANGE_DIGESTS, KIND_NOT_SET -> List.of();
     };
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerNetwork;
@@ -13,6 +14,7 @@ import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.server.proto.HostStatus;
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -46,7 +48,13 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     try {
       context.peers().offerHostList(request.getHostList());
       context.peers().handleCall(stream.getPeer());
-      dispatchRequest(stream, request);
+      if (request.hasRangeDigests()
+          && maintenance.index.isLoading()
+          && context.policy().getHostList().containsHost(stream.getPeer())) {
+        maintenance.index.runWhenLoaded(() -> serveCall(stream, request));
+      } else {
+        dispatchRequest(stream, request);
+      }
     } catch (RuntimeException e) {
       stream.close();
       throw e;
@@ -65,12 +73,20 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     // The repair queue would discard the summaries of a caller that still counts as unreachable.
     boolean permitted =
         list.containsHost(caller)
+            && !caller.equals(context.self())
             && context.peers().isReachable(caller)
             && request.getListVersion() == list.getVersion();
     switch (permitted ? request.getKindCase() : FleetRequest.KindCase.KIND_NOT_SET) {
       case SUMMARIES ->
           sendResponse.accept(
-              maintenance.repairQueue.compareSummaries(caller, request.getSummaries()));
+              maintenance.receiver.compareSummaries(caller, request.getSummaries()));
+      case RANGE_DIGESTS -> {
+        BitSet ranges = maintenance.receiver.compareRanges(caller, request.getRangeDigests());
+        if (ranges != null) {
+          response.setDifferentRanges(Bytes.wrap(ranges.toByteArray()));
+        }
+        sendResponse.accept(ranges != null);
+      }
       case SYNC_GROUP_ID -> {
         var unused =
             syncGroupTo(caller, new GroupId(request.getSyncGroupId()))

@@ -18,22 +18,45 @@ final class FleetClock {
   /** Clocks within this distance agree. It covers the delay of a poll's response. */
   private static final long TOLERANCE_MILLIS = 5_000;
 
+  /** A smaller change of an offset is the jitter of a poll. */
+  private static final long RESOLUTION_MILLIS = 100;
+
   private final Clock clock;
 
   /** Each peer's wall time minus this host's monotonic time. */
   private final Map<MachineId, Long> peerOffsets = new HashMap<>();
 
+  private long countedOwnOffsetMillis;
   private volatile @Nullable Long medianOffsetMillis;
 
   FleetClock(Clock clock) {
     this.clock = clock;
   }
 
-  synchronized void recordTime(MachineId peer, long wallMillis, HostList hostList) {
-    peerOffsets.put(peer, wallMillis - clock.getMonotonicMillis());
-    peerOffsets.keySet().removeIf(host -> !hostList.containsHost(host));
+  /** Takes constant time, unless the clock of {@code peer} or of this host has changed. */
+  synchronized void recordTime(MachineId peer, long wallMillis) {
+    long offsetMillis = wallMillis - clock.getMonotonicMillis();
+    Long previousMillis = peerOffsets.get(peer);
+    if (previousMillis == null
+        || Math.abs(offsetMillis - previousMillis) > RESOLUTION_MILLIS
+        || Math.abs(getOwnOffsetMillis() - countedOwnOffsetMillis) > RESOLUTION_MILLIS) {
+      peerOffsets.put(peer, offsetMillis);
+      computeMedian();
+    }
+  }
+
+  /** Discards the clocks of the hosts that {@code hostList} lacks. */
+  synchronized void retainHosts(HostList hostList) {
+    if (peerOffsets.keySet().removeIf(host -> !hostList.containsHost(host))
+        && !peerOffsets.isEmpty()) {
+      computeMedian();
+    }
+  }
+
+  private void computeMedian() {
+    countedOwnOffsetMillis = getOwnOffsetMillis();
     List<Long> offsets = new ArrayList<>(peerOffsets.values());
-    offsets.add(getOwnOffsetMillis());
+    offsets.add(countedOwnOffsetMillis);
     Collections.sort(offsets);
     long median = offsets.get(offsets.size() / 2);
     long agreeingCount =

@@ -53,6 +53,9 @@ final class FleetPeers {
   /** The peers whose first poll after a pause may have used a connection that they had closed. */
   private final Set<MachineId> retryablePeers = new HashSet<>();
 
+  private final Set<MachineId> peersUnderLoad = new HashSet<>();
+
+  private volatile List<MachineId> peerIds;
   private HostEpoch epoch;
   private @Nullable Listener listener;
 
@@ -66,6 +69,7 @@ final class FleetPeers {
     this.policy = policy;
     this.executor = executor;
     this.saveHostList = saveHostList;
+    peerIds = selectPeers(policy.getHostList());
     epoch = policy.getEpoch();
   }
 
@@ -82,6 +86,11 @@ final class FleetPeers {
   /** Any thread. */
   boolean isReachable(MachineId peer) {
     return !policy.isUnreachable(peer);
+  }
+
+  /** Returns whether the latest poll of {@code peer} in this epoch was answered. */
+  boolean hasAnswered(MachineId peer) {
+    return lastResponses.containsKey(peer);
   }
 
   /** Returns the instance in the latest poll of {@code peer}, or 0. */
@@ -120,6 +129,7 @@ final class FleetPeers {
       epoch = policy.getEpoch();
       polledPeers.clear();
       lastResponses.clear();
+      peersUnderLoad.clear();
       retryablePeers.addAll(listPeers());
     }
     listPeers().stream().filter(peer -> !polledPeers.contains(peer)).forEach(this::pollPeer);
@@ -127,8 +137,7 @@ final class FleetPeers {
 
   /** Returns whether any host reported waiting devices in its latest poll. */
   boolean isAnyPeerUnderLoad() {
-    return lastResponses.values().stream()
-        .anyMatch(response -> response.getStatus().getUnderLoad());
+    return !peersUnderLoad.isEmpty();
   }
 
   /** Polls a listed {@code peer} that counts as unreachable, because it has just called. */
@@ -162,6 +171,7 @@ final class FleetPeers {
         return;
       }
       policy.setHostList(list);
+      peerIds = selectPeers(list);
       LOG.info(
           "Adopted a host list: version={}, hostCount={}, listed={}",
           list.getVersion(),
@@ -173,7 +183,11 @@ final class FleetPeers {
 
   /** Returns the other listed hosts. Any thread. */
   List<MachineId> listPeers() {
-    return policy.getHostList().getHosts().stream()
+    return peerIds;
+  }
+
+  private List<MachineId> selectPeers(HostList list) {
+    return list.getHosts().stream()
         .map(host -> host.endpoint().id())
         .filter(id -> !id.equals(machine.identity().getId()))
         .toList();
@@ -205,6 +219,11 @@ final class FleetPeers {
       pollPeer(peer);
       return;
     }
+    if (response != null && response.getStatus().getUnderLoad()) {
+      peersUnderLoad.add(peer);
+    } else {
+      peersUnderLoad.remove(peer);
+    }
     if (response == null) {
       polledPeers.remove(peer);
       lastResponses.remove(peer);
@@ -215,8 +234,8 @@ final class FleetPeers {
       }
       return;
     }
-    if (response.hasWallMillis()) {
-      policy.getFleetClock().recordTime(peer, response.getWallMillis(), policy.getHostList());
+    if (response.hasWallMillis() && policy.getHostList().containsHost(peer)) {
+      policy.getFleetClock().recordTime(peer, response.getWallMillis());
     }
     policy.recordFeatures(peer, new FeatureSet(response.getStatus().getFeatures()));
     FleetResponse last = lastResponses.put(peer, response);

@@ -73,6 +73,7 @@ final class FleetPolicy implements HostPolicy {
     comparedHosts.clear();
     epoch.discardSummaries();
     hostList = newList;
+    fleetClock.retainHosts(newList);
   }
 
   boolean isOwner(MachineId host, GroupId groupId) {
@@ -108,6 +109,11 @@ final class FleetPolicy implements HostPolicy {
   boolean isCompared(MachineId host) {
     pauseDetector.checkClock();
     return comparedHosts.contains(host);
+  }
+
+  int countComparedHosts() {
+    pauseDetector.checkClock();
+    return comparedHosts.size();
   }
 
   void addRepairTask(GroupId groupId) {

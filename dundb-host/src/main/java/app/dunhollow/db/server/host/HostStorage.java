@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link StorageEngine} that can also list and erase groups, as background repair requires. */
@@ -29,6 +30,12 @@ public interface HostStorage extends StorageEngine {
    * in order and without reading their data.
    */
   List<GroupSummary> listSummaries(ByteString afterGroupId, int limit);
+
+  /**
+   * Passes a group to {@code listener} whenever its digest may have changed, before the write or
+   * erasure returns or fails.
+   */
+  void setDigestListener(Consumer<GroupId> listener);
 
   /** Durably deletes every key of {@code groupId}. Its earlier stores must not be used again. */
   void eraseGroup(GroupId groupId);

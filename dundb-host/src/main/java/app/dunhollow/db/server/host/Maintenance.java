@@ -13,7 +13,9 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   final MaintenanceContext context;
   final GroupCopier copier;
   final RepairQueue repairQueue;
+  final DigestIndex index;
   final SummaryPublisher publisher;
+  final SummaryReceiver receiver;
   final Scrubber scrubber;
   private final PolicyRefresher refresher;
 
@@ -21,14 +23,18 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     this.context = context;
     copier = new GroupCopier(machine, context);
     repairQueue = new RepairQueue(context, copier);
-    publisher = new SummaryPublisher(context, repairQueue);
-    scrubber = new Scrubber(machine, context, repairQueue);
+    index = new DigestIndex(context);
+    publisher = new SummaryPublisher(context, index, repairQueue);
+    receiver = new SummaryReceiver(context, index, repairQueue);
+    scrubber = new Scrubber(machine, context, index, repairQueue);
     refresher = new PolicyRefresher(context);
   }
 
   void startTasks() {
     context.groups().setListener(this);
+    context.storage().setDigestListener(index::markChanged);
     context.executor().execute(() -> context.peers().startPolls(this));
+    context.executor().execute(index::startLoad);
     context.executor().execute(publisher::scanPeriodically);
     context.executor().execute(scrubber::schedulePasses);
   }
@@ -37,7 +43,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   int getPendingRepairCount() {
     boolean compared =
         !context.peers().isSelfListed()
-            || context.peers().listPeers().stream().allMatch(context.policy()::isCompared);
+            || context.policy().countComparedHosts() >= context.peers().listPeers().size();
     return Math.max(
         compared && !publisher.isScanPending() && !context.storage().hasRecentWriteFailure()
             ? 0
@@ -55,13 +61,12 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   public void onPeerLost() {
     // At once, because joins can be waiting for that peer.
     context.groups().getLoadedGroupIds().forEach(context.groups()::refreshPolicy);
-    // Updates the count of under-replicated groups.
-    publisher.requestScan(List.of());
   }
 
   @Override
   public void onHostListChanged() {
     refresher.refreshGradually();
+    index.startLoad();
     publisher.requestScan(context.peers().listReachablePeers());
   }
 

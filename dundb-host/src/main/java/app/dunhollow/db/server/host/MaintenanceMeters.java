@@ -21,7 +21,7 @@ record MaintenanceMeters(Maintenance maintenance) implements MeterBinder {
         registry,
         "groups.under.replicated",
         "Stored groups with an unreachable owner",
-        maintenance.publisher::countUnderReplicatedGroups);
+        maintenance.index::countUnderReplicatedGroups);
     addGauge(
         registry,
         "groups.corrupt",

@@ -10,8 +10,6 @@ import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.server.proto.CopyRequest;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
-import app.dunhollow.db.server.proto.GroupSummary;
-import app.dunhollow.db.server.proto.SummaryPage;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,28 +79,11 @@ final class RepairQueue {
   }
 
   /**
-   * Queues the groups of {@code page} whose digests differ from the stored ones. Returns false for
-   * a scan that began before this host's latest start or pause.
+   * Queues {@code groupId} unless it is stored with {@code sourceDigest}, and returns whether it
+   * has to be fetched. The caller then calls {@link #startTasks}.
    */
-  boolean compareSummaries(MachineId source, SummaryPage page) {
-    HostEpoch epoch = context.policy().getEpoch();
-    if (page.hasReceiverInstance() && page.getReceiverInstance() != epoch.getId()) {
-      return false;
-    }
-    for (GroupSummary summary : page.getGroupsList()) {
-      GroupId groupId = new GroupId(summary.getGroupId());
-      if (addTask(new Task(groupId, source), summary.getDigest())) {
-        epoch.markDifferent(groupId, source);
-      } else {
-        epoch.markFetched(groupId, source);
-      }
-    }
-    if (page.getLast()) {
-      epoch.markSummarized(source);
-      context.policy().markCompared(source);
-    }
-    startTasks();
-    return true;
+  boolean addFetch(GroupId groupId, MachineId source, ByteString sourceDigest) {
+    return addTask(new Task(groupId, source), sourceDigest);
   }
 
   /** Queues {@code groupId} if it is stored here and this host does not own it. */
@@ -164,7 +145,7 @@ final class RepairQueue {
     }
   }
 
-  private void startTasks() {
+  void startTasks() {
     while (batchWindow.hasFreeSlot() && !copier.isBacklogFull() && !copyTasks.isEmpty()) {
       startBatch(copyTasks.keySet().iterator().next());
     }

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -96,6 +97,8 @@ public final class RocksDbEngine implements HostStorage {
   private final AtomicLong groupCount = new AtomicLong();
   private final AtomicBoolean importing = new AtomicBoolean();
 
+  private volatile Consumer<GroupId> digestListener = groupId -> {};
+
   /** A native call on a closed database would crash the process. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
@@ -154,9 +157,18 @@ public final class RocksDbEngine implements HostStorage {
 
   @Override
   public void eraseGroup(GroupId groupId) {
-    if (callDatabase(new Store(groupId)::deleteKeys)) {
-      groupCount.decrementAndGet();
+    try {
+      if (callDatabase(new Store(groupId)::deleteKeys)) {
+        groupCount.decrementAndGet();
+      }
+    } finally {
+      digestListener.accept(groupId);
     }
+  }
+
+  @Override
+  public void setDigestListener(Consumer<GroupId> listener) {
+    digestListener = listener;
   }
 
   /** Bypasses the write-ahead log, so that each byte reaches the disk once. */
@@ -335,11 +347,13 @@ public final class RocksDbEngine implements HostStorage {
   }
 
   private final class Store implements GroupStore {
+    private final GroupId groupId;
     private final byte[] groupKey;
     private final ByteString prefix;
     private boolean listed;
 
     Store(GroupId groupId) {
+      this.groupId = groupId;
       groupKey = GROUP_PREFIX.concat(groupId.bytes()).toByteArray();
       prefix = DATA_PREFIX.concat(groupId.bytes());
     }
@@ -372,8 +386,18 @@ public final class RocksDbEngine implements HostStorage {
     }
 
     private void commitChanges(SortedMap<ByteString, ByteString> changes, WriteOptions options) {
-      if (!changes.isEmpty() && callDatabase(() -> writeChanges(changes, options))) {
-        groupCount.incrementAndGet();
+      try {
+        if (!changes.isEmpty() && callDatabase(() -> writeChanges(changes, options))) {
+          groupCount.incrementAndGet();
+        }
+      } finally {
+        reportDigestChange(changes);
+      }
+    }
+
+    private void reportDigestChange(SortedMap<ByteString, ByteString> changes) {
+      if (changes.containsKey(DIGEST_KEY)) {
+        digestListener.accept(groupId);
       }
     }
 

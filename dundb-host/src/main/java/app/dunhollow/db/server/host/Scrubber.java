@@ -46,11 +46,14 @@ final class Scrubber {
 
   private final Machine machine;
   private final MaintenanceContext context;
+  private final DigestIndex index;
   private final RepairQueue repairQueue;
   private final Set<GroupId> scrubbedGroups = new HashSet<>();
   private final Set<GroupId> corruptGroups = ConcurrentHashMap.newKeySet();
 
-  Scrubber(Machine machine, MaintenanceContext context, RepairQueue repairQueue) {
+  Scrubber(
+      Machine machine, MaintenanceContext context, DigestIndex index, RepairQueue repairQueue) {
+    this.index = index;
     this.machine = machine;
     this.context = context;
     this.repairQueue = repairQueue;
@@ -278,6 +281,8 @@ final class Scrubber {
       }
       if (finished) {
         upgradeDigest();
+        // Also corrects the index after a failed read.
+        index.markChanged(groupId);
         handler.accept(corruptKeys);
       } else {
         scheduleStep(this);

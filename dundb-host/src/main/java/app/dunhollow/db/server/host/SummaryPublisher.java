@@ -1,26 +1,23 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.server.proto.FleetRequest;
-import app.dunhollow.db.server.proto.FleetResponse;
-import app.dunhollow.db.server.proto.GroupSummary;
-import app.dunhollow.db.server.proto.SummaryPage;
-import com.google.protobuf.ByteString;
+import app.dunhollow.db.server.proto.RangeDigests;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each other host the digests of the groups that it should share with this one, so that it
- * can fetch what it lacks. One scan of the group index serves all hosts and loads no group. The
- * scan also finds the groups that this host no longer owns. Confined to the maintenance executor.
+ * Tells each other host what this one stores of the groups that they should share, so that it can
+ * fetch what it lacks. It first sends the digests of its buckets, and then lists the groups of
+ * those that differ. It also starts the handover of the groups that this host does not own.
+ * Confined to the maintenance executor.
  */
 final class SummaryPublisher {
   /** Finds the differences that no restart, outage or new host list has announced. */
@@ -29,137 +26,146 @@ final class SummaryPublisher {
   /** Merges the requests that one event causes, and limits the rate of retries. */
   private static final long SCAN_DELAY_MILLIS = 200;
 
-  private static final int PAGE_SIZE = 1_024;
+  /** A range's digest then takes about 1% of the bytes of its summaries. */
+  private static final int MIN_GROUPS_PER_RANGE = 16;
 
   private final MaintenanceContext context;
+  private final DigestIndex index;
   private final RepairQueue repairQueue;
-  private final Set<MachineId> nextRecipients = new LinkedHashSet<>();
-  private boolean scanRequested;
+  private final Set<MachineId> requestedPeers = new LinkedHashSet<>();
+
+  /** The peers with a running comparison. Each has at most one. */
+  private final Set<MachineId> comparingPeers = new HashSet<>();
+
+  private final List<SummaryScan.Recipient> nextRecipients = new ArrayList<>();
+  private boolean roundScheduled;
   private boolean scanning;
 
   private volatile boolean scanPending = true;
 
-  /** The number of stored groups per set of owners, at the latest scan. */
-  private volatile Map<Set<MachineId>, Integer> groupCounts = Map.of();
-
-  SummaryPublisher(MaintenanceContext context, RepairQueue repairQueue) {
+  SummaryPublisher(MaintenanceContext context, DigestIndex index, RepairQueue repairQueue) {
     this.context = context;
+    this.index = index;
     this.repairQueue = repairQueue;
   }
 
-  /** Scans for every reachable host now, and again after each {@link #SCAN_INTERVAL_MILLIS}. */
+  /** Compares with every reachable host now, and again after each {@link #SCAN_INTERVAL_MILLIS}. */
   void scanPeriodically() {
     context.executor().schedule(SCAN_INTERVAL_MILLIS, this::scanPeriodically);
-    scheduleScan(context.peers().listReachablePeers());
+    scheduleRound(context.peers().listReachablePeers());
   }
 
-  /** Returns whether stored groups await the first scan or a requested one. Any thread. */
+  /** Returns whether stored groups await the first comparison or a requested one. Any thread. */
   boolean isScanPending() {
     return scanPending && context.storage().getGroupCount() > 0;
   }
 
   void requestScan(Collection<MachineId> recipients) {
     scanPending = true;
-    scheduleScan(recipients);
+    scheduleRound(recipients);
   }
 
-  private void scheduleScan(Collection<MachineId> recipients) {
-    nextRecipients.addAll(recipients);
-    scanRequested = true;
-    if (!scanning) {
-      scanning = true;
-      context.executor().schedule(SCAN_DELAY_MILLIS, () -> new Scan().sendPage(ByteString.EMPTY));
+  private void scheduleRound(Collection<MachineId> peers) {
+    requestedPeers.addAll(peers);
+    if (!roundScheduled) {
+      roundScheduled = true;
+      context.executor().schedule(SCAN_DELAY_MILLIS, () -> index.runWhenLoaded(this::startRound));
     }
   }
 
-  /** Returns how many groups of the latest scan have an unreachable owner. Any thread. */
-  int countUnderReplicatedGroups() {
-    return groupCounts.entrySet().stream()
-        .filter(entry -> !entry.getKey().stream().allMatch(context.peers()::isReachable))
-        .mapToInt(Map.Entry::getValue)
-        .sum();
+  private void startRound() {
+    roundScheduled = false;
+    if (!index.isComplete()) {
+      scheduleRound(List.of());
+      return;
+    }
+    PlacedGroups groups = index.getCurrentGroups();
+    groups.listForeignGroups().forEach(repairQueue::addHandover);
+    // The other hosts refuse the summaries of a drained one. A peer's first answer to a poll
+    // requests a scan.
+    requestedPeers.removeIf(
+        peer -> !context.peers().isSelfListed() || !context.peers().hasAnswered(peer));
+    for (MachineId peer : List.copyOf(requestedPeers)) {
+      if (comparingPeers.add(peer)) {
+        requestedPeers.remove(peer);
+        compareBuckets(peer, groups);
+      }
+    }
+    startScan();
+    updatePending();
   }
 
-  private final class Scan {
-    /** The instance of each recipient at the start of the scan. */
-    private final Map<MachineId, Long> recipients = new LinkedHashMap<>();
-
-    private final Map<Set<MachineId>, Integer> counts = new HashMap<>();
-    private int pendingCallCount;
-
-    Scan() {
-      // The other hosts refuse the summaries of a drained one.
-      if (context.peers().isSelfListed()) {
-        nextRecipients.forEach(peer -> recipients.put(peer, context.peers().getInstance(peer)));
-      }
-      nextRecipients.clear();
-      scanRequested = false;
+  private void compareBuckets(MachineId peer, PlacedGroups groups) {
+    long instance = context.peers().getInstance(peer);
+    BitSet buckets = new BitSet();
+    SummaryScan.Recipient recipient =
+        new SummaryScan.Recipient(
+            peer, instance, groups, buckets, done -> finishComparison(peer, done));
+    if (!context.policy().getSharedFeatures(peer).contains(Feature.BUCKET_DIGESTS)) {
+      buckets.set(0, DigestIndex.BUCKET_COUNT);
+      nextRecipients.add(recipient);
+      return;
     }
+    int rangeCount =
+        Math.min(
+            DigestIndex.BUCKET_COUNT,
+            Integer.highestOneBit(groups.countSharedGroups(peer) / MIN_GROUPS_PER_RANGE | 1));
+    RangeDigests.Builder digests = RangeDigests.newBuilder().setReceiverInstance(instance);
+    Arrays.stream(groups.computeRangeDigests(peer, rangeCount)).forEach(digests::addDigests);
+    context
+        .peers()
+        .callPeer(
+            peer,
+            FleetRequest.newBuilder().setRangeDigests(digests),
+            response -> {
+              boolean done = response != null && response.getDone();
+              if (response != null && done) {
+                int rangeSize = DigestIndex.BUCKET_COUNT / rangeCount;
+                BitSet.valueOf(response.getDifferentRanges().asReadOnlyByteBuffer())
+                    .get(0, rangeCount)
+                    .stream()
+                    .forEach(range -> buckets.set(range * rangeSize, (range + 1) * rangeSize));
+              }
+              if (buckets.isEmpty()) {
+                finishComparison(peer, done);
+              } else {
+                nextRecipients.add(recipient);
+                startScan();
+              }
+            });
+  }
 
-    void sendPage(ByteString afterGroupId) {
-      List<GroupSummary> summaries;
-      try {
-        summaries = context.storage().listSummaries(afterGroupId, PAGE_SIZE);
-      } catch (StorageException e) {
-        scanning = false;
-        throw e;
-      }
-      boolean last = summaries.size() < PAGE_SIZE;
-      Map<MachineId, SummaryPage.Builder> pages = new LinkedHashMap<>();
-      recipients.forEach(
-          (peer, instance) ->
-              pages.put(
-                  peer, SummaryPage.newBuilder().setLast(last).setReceiverInstance(instance)));
-      summaries.forEach(summary -> addSummary(summary, pages));
-      Runnable next =
-          last ? this::finishScan : () -> sendPage(summaries.get(PAGE_SIZE - 1).getGroupId());
-      pendingCallCount = pages.size();
-      if (pages.isEmpty()) {
-        context.executor().execute(next);
-      }
-      pages.forEach(
-          (peer, page) ->
-              context
-                  .peers()
-                  .callPeer(
-                      peer,
-                      FleetRequest.newBuilder().setSummaries(page),
-                      response -> handleResponse(peer, response, next)));
+  /** One scan serves all recipients that have arrived during the previous one. */
+  private void startScan() {
+    if (scanning || nextRecipients.isEmpty()) {
+      return;
     }
+    scanning = true;
+    SummaryScan scan =
+        new SummaryScan(
+            context,
+            nextRecipients,
+            () -> {
+              scanning = false;
+              startScan();
+            });
+    nextRecipients.clear();
+    context.executor().execute(scan::readPage);
+  }
 
-    private void addSummary(GroupSummary summary, Map<MachineId, SummaryPage.Builder> pages) {
-      GroupId groupId = new GroupId(summary.getGroupId());
-      Set<MachineId> owners = Set.copyOf(context.policy().getHostList().selectHostIds(groupId));
-      counts.merge(owners, 1, Integer::sum);
-      if (!owners.contains(context.self())) {
-        repairQueue.addHandover(groupId);
-        return;
-      }
-      for (MachineId owner : owners) {
-        pages.computeIfPresent(owner, (peer, page) -> page.addGroups(summary));
-      }
+  private void finishComparison(MachineId peer, boolean done) {
+    comparingPeers.remove(peer);
+    if (!done && context.peers().listReachablePeers().contains(peer)) {
+      requestScan(List.of(peer));
+    } else if (requestedPeers.contains(peer)) {
+      scheduleRound(List.of());
     }
+    updatePending();
+  }
 
-    private void handleResponse(MachineId peer, @Nullable FleetResponse response, Runnable next) {
-      if (response == null || !response.getDone()) {
-        recipients.remove(peer);
-        if (context.peers().listReachablePeers().contains(peer)) {
-          requestScan(List.of(peer));
-        }
-      }
-      if (--pendingCallCount == 0) {
-        next.run();
-      }
-    }
-
-    private void finishScan() {
-      groupCounts = counts;
-      scanning = false;
-      if (scanRequested) {
-        scheduleScan(List.of());
-      } else {
-        scanPending = false;
-      }
+  private void updatePending() {
+    if (!roundScheduled && comparingPeers.isEmpty()) {
+      scanPending = false;
     }
   }
 }

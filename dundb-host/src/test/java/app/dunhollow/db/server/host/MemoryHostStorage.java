@@ -15,10 +15,15 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 
 /** A host's disk on the heap. */
 final class MemoryHostStorage implements HostStorage {
   private final NavigableMap<ByteString, GroupStore> stores = new TreeMap<>(Bytes.ORDER);
+  private Consumer<GroupId> digestListener = groupId -> {};
+
+  /** The number of summaries that were listed. */
+  long listedCount;
 
   final Set<GroupId> unflushedGroupIds = new HashSet<>();
   int flushCount;
@@ -28,35 +33,40 @@ final class MemoryHostStorage implements HostStorage {
   /** Fails the next listing of a single group, as the scrubber requests it. */
   boolean listingFailing;
 
+  boolean allListingsFailing;
+
   /** Counts down with each read of a digest. The read that takes it to 0 fails. */
   int digestReadsUntilFailure;
 
   @Override
   public GroupStore getStore(GroupId groupId) {
-    return stores.computeIfAbsent(groupId.bytes(), id -> new FillableStore());
+    return stores.computeIfAbsent(groupId.bytes(), id -> new FillableStore(groupId));
   }
 
   @Override
   public long getGroupCount() {
-    return listSummaries(ByteString.EMPTY, Integer.MAX_VALUE).size();
+    return stores.values().stream().filter(store -> store.get(DIGEST_KEY) != null).count();
   }
 
   @Override
   public List<GroupSummary> listSummaries(ByteString afterGroupId, int limit) {
-    if (listingFailing && limit == 1) {
+    if (allListingsFailing || (listingFailing && limit == 1)) {
       listingFailing = false;
       throw StorageException.forFailure("The test disk fails a read", null);
     }
-    return stores.tailMap(afterGroupId, false).entrySet().stream()
-        .filter(entry -> entry.getValue().get(DIGEST_KEY) != null)
-        .limit(limit)
-        .map(
-            entry ->
-                GroupSummary.newBuilder()
-                    .setGroupId(entry.getKey())
-                    .setDigest(entry.getValue().get(DIGEST_KEY))
-                    .build())
-        .toList();
+    List<GroupSummary> summaries =
+        stores.tailMap(afterGroupId, false).entrySet().stream()
+            .filter(entry -> entry.getValue().get(DIGEST_KEY) != null)
+            .limit(limit)
+            .map(
+                entry ->
+                    GroupSummary.newBuilder()
+                        .setGroupId(entry.getKey())
+                        .setDigest(entry.getValue().get(DIGEST_KEY))
+                        .build())
+            .toList();
+    listedCount += summaries.size();
+    return summaries;
   }
 
   @Override
@@ -70,6 +80,12 @@ final class MemoryHostStorage implements HostStorage {
   @Override
   public void eraseGroup(GroupId groupId) {
     stores.remove(groupId.bytes());
+    digestListener.accept(groupId);
+  }
+
+  @Override
+  public void setDigestListener(Consumer<GroupId> listener) {
+    digestListener = listener;
   }
 
   @Override
@@ -98,6 +114,11 @@ final class MemoryHostStorage implements HostStorage {
 
   private final class FillableStore implements GroupStore {
     private final GroupStore records = new MemoryGroupStore();
+    private final GroupId groupId;
+
+    FillableStore(GroupId groupId) {
+      this.groupId = groupId;
+    }
 
     @Override
     public ByteString get(ByteString key) {
@@ -116,6 +137,9 @@ final class MemoryHostStorage implements HostStorage {
         throw StorageException.forFullDisk("The test disk is full", null);
       }
       records.commit(changes);
+      if (changes.containsKey(DIGEST_KEY)) {
+        digestListener.accept(groupId);
+      }
     }
   }
 }

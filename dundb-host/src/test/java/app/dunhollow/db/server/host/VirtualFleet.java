@@ -12,6 +12,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
@@ -192,6 +193,7 @@ final class VirtualFleet {
     HostService service;
     VirtualTransport transport;
     MeterRegistry meters;
+    FeatureSet features = FeatureSet.ALL;
     final OffsetClock clock = new OffsetClock(scheduler);
     private ProcessScheduler process;
     private ProcessScheduler linkProcess;
@@ -212,7 +214,7 @@ final class VirtualFleet {
               key,
               processEnvironment,
               transport.startProcess(key, new Environment(clock, random, linkProcess)));
-      service = new HostService(machine, hostList, storage, list -> {});
+      service = new HostService(machine.withFeatures(features), hostList, storage, list -> {});
       meters = new SimpleMeterRegistry();
       service.bindTo(meters);
     }

@@ -9,7 +9,10 @@ public enum Feature {
   READS_LEVEL_2(0),
 
   /** The machine lets its groups rise to feature level 2. An app or operator can withhold it. */
-  ALLOWS_LEVEL_2(1);
+  ALLOWS_LEVEL_2(1),
+
+  /** A host compares the digests of whole ranges of groups, before it lists any group. */
+  BUCKET_DIGESTS(22);
 
   private final int bitIndex;
 

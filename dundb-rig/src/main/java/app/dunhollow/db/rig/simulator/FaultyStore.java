@@ -13,7 +13,12 @@ import org.jspecify.annotations.Nullable;
  * Lets a machine intercept the commits of a replica's store, to fail them or to crash around them,
  * and returns the replica's corrupt records with a flipped bit.
  */
-record FaultyStore(GroupStore store, SimulatedReplica replica) implements GroupStore {
+record FaultyStore(GroupStore store, SimulatedReplica replica, Runnable onCommit)
+    implements GroupStore {
+  FaultyStore(GroupStore store, SimulatedReplica replica) {
+    this(store, replica, () -> {});
+  }
+
   @Override
   public @Nullable ByteString get(ByteString key) {
     ByteString value = store.get(key);
@@ -32,6 +37,7 @@ record FaultyStore(GroupStore store, SimulatedReplica replica) implements GroupS
         changes.hashCode(),
         () -> {
           store.commit(changes);
+          onCommit.run();
           replica.group.history.recordCommit(replica, new RecordStore(store), changes.keySet());
           if (replica.corruptKeys.removeAll(changes.keySet())) {
             recordRepair(changes);

@@ -10,15 +10,28 @@ import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The replicas of a {@link SimulatedHost} as its process sees them, with the faults of its disk.
  */
-record SimulatedHostStorage(SimulatedHost host) implements HostStorage {
+final class SimulatedHostStorage implements HostStorage {
+  private final SimulatedHost host;
+  private Consumer<GroupId> digestListener = groupId -> {};
+
+  SimulatedHostStorage(SimulatedHost host) {
+    this.host = host;
+  }
+
+  @Override
+  public void setDigestListener(Consumer<GroupId> listener) {
+    digestListener = listener;
+  }
+
   @Override
   public GroupStore getStore(GroupId groupId) {
     HostReplica replica = getReplica(groupId);
-    return new FaultyStore(replica.getStore(), replica);
+    return new FaultyStore(replica.getStore(), replica, () -> digestListener.accept(groupId));
   }
 
   @Override
@@ -49,6 +62,7 @@ record SimulatedHostStorage(SimulatedHost host) implements HostStorage {
     World world = host.world;
     BitSet lastCopies = replica.getHeldWrites();
     replica.eraseStore();
+    digestListener.accept(groupId);
     world.trace.logEvent(replica + " erases its replica");
     world.trace.countState(RareState.REPLICA_ERASED_BY_HOST);
     world.hosts.forEach(

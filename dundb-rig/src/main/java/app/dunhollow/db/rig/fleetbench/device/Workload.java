@@ -180,6 +180,8 @@ final class Workload {
         context.operations.startOperation(OperationKind.COMMIT, scheduledNanos, timeoutMillis);
     List<LoadDevice> devices = population.onlineDevices;
     if (devices.isEmpty()) {
+      // The next phase has begun.
+      commit.discard();
       return;
     }
     List<LoadMember> members =

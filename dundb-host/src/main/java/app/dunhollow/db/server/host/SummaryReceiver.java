@@ -1,0 +1,68 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.HostEpoch;
+import app.dunhollow.db.server.proto.GroupSummary;
+import app.dunhollow.db.server.proto.RangeDigests;
+import app.dunhollow.db.server.proto.SummaryPage;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares what another host's {@link SummaryPublisher} sends with the groups on this one, and
+ * queues those that differ. Confined to the maintenance executor.
+ */
+record SummaryReceiver(MaintenanceContext context, DigestIndex index, RepairQueue repairQueue) {
+  /**
+   * Returns the ranges whose summaries {@code source} must send, or null for digests that are
+   * malformed, or from before this host's latest start or pause.
+   */
+  @Nullable BitSet compareRanges(MachineId source, RangeDigests request) {
+    HostEpoch epoch = context.policy().getEpoch();
+    int rangeCount = request.getDigestsCount();
+    if (request.getReceiverInstance() != epoch.getId()
+        || rangeCount == 0
+        || DigestIndex.BUCKET_COUNT % rangeCount != 0) {
+      return null;
+    }
+    long[] digests = index.getCurrentGroups().computeRangeDigests(source, rangeCount);
+    BitSet differentRanges = new BitSet();
+    for (int range = 0; range < rangeCount; range++) {
+      differentRanges.set(
+          range, !index.isComplete() || digests[range] != request.getDigests(range));
+    }
+    if (differentRanges.isEmpty()) {
+      markSummarized(epoch, source);
+    }
+    return differentRanges;
+  }
+
+  /** Returns false for a scan that began before this host's latest start or pause. */
+  boolean compareSummaries(MachineId source, SummaryPage page) {
+    HostEpoch epoch = context.policy().getEpoch();
+    if (page.hasReceiverInstance() && page.getReceiverInstance() != epoch.getId()) {
+      return false;
+    }
+    PlacedGroups groups = index.getCurrentGroups();
+    for (GroupSummary summary : page.getGroupsList()) {
+      GroupId groupId = new GroupId(summary.getGroupId());
+      if (!groups.containsSummary(summary)
+          && repairQueue.addFetch(groupId, source, summary.getDigest())) {
+        epoch.markDifferent(groupId, source);
+      } else {
+        epoch.markFetched(groupId, source);
+      }
+    }
+    if (page.getLast()) {
+      markSummarized(epoch, source);
+    }
+    repairQueue.startTasks();
+    return true;
+  }
+
+  private void markSummarized(HostEpoch epoch, MachineId source) {
+    epoch.markSummarized(source);
+    context.policy().markCompared(source);
+  }
+}
