@@ -383,7 +383,7 @@ class AppVersionTest extends TwoDeviceFixture {
     second.execute("UPDATE t SET c = 11");
     assertSyncedRows("SELECT c, a FROM t ORDER BY id", "[[11, x], [20, y]]");
     assertThat(second.database.getTableStore().getConnection().queryValue("PRAGMA user_version"))
-        .isEqualTo(4L);
+        .isEqualTo(5L);
   }
 
   private void declareOnBoth(String... schema) {

@@ -219,6 +219,7 @@ class LostValueTest extends TwoDeviceFixture {
   void fileOfFormatVersion4GetsAMissingTableOfRowLosses() {
     SqlConnection connection = first.database.getTableStore().getConnection();
     connection.execute("DROP TABLE _dundb_row_losses");
+    connection.execute("PRAGMA user_version = 4");
     connection.commit();
     first = first.reopen();
     write(first, "UPDATE flags SET done = 1");

@@ -8,10 +8,7 @@ import java.util.Objects;
 
 /** Creates the internal tables of a group's file, and checks the version of an existing file. */
 public final class DatabaseFormat {
-  private static final long VERSION = 4;
-
-  /** Its release would misread the schema that this one stores. */
-  private static final long PREVIOUS_VERSION = 3;
+  private static final long VERSION = 5;
 
   private static final long VERSION_WITHOUT_CHECKSUMS = 2;
   private static final List<String> TABLES =
@@ -26,9 +23,7 @@ public final class DatabaseFormat {
           "_dundb_conflicts (id INTEGER PRIMARY KEY AUTOINCREMENT, kind, table_name, key, lost_values, detected_at)",
           "_dundb_properties (name TEXT PRIMARY KEY, value)");
 
-  /**
-   * A file of {@link #PREVIOUS_VERSION} lacks them, and one of {@link #VERSION} may lack the last.
-   */
+  /** A file of version 3 lacks them, and one of version 4 may lack the last. */
   private static final List<String> ADDED_TABLES =
       List.of(
           "_dundb_equal_writes (table_id BLOB, key BLOB, versions BLOB NOT NULL, PRIMARY KEY (table_id, key)) WITHOUT ROWID",
@@ -48,15 +43,12 @@ public final class DatabaseFormat {
       ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
       connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
-    } else if (version == PREVIOUS_VERSION) {
-      ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
-      connection.execute("PRAGMA user_version = " + VERSION);
-      connection.commit();
     } else if (version == VERSION_WITHOUT_CHECKSUMS) {
       throw StorageException.forDamage("The rows of format version 2 have no checksums", null);
-    } else {
-      // This writes nothing if the tables exist.
+    } else if (version < VERSION) {
       ADDED_TABLES.forEach(table -> connection.execute("CREATE TABLE IF NOT EXISTS " + table));
+      HiddenKeys.packStoredKeys(connection);
+      connection.execute("PRAGMA user_version = " + VERSION);
       connection.commit();
     }
   }

@@ -102,6 +102,9 @@ final class RowMetadata {
       writeVersion(writer, base.anchor());
       writeVersion(writer, base.floor());
     }
+    if (columns.isEmpty() && base.values().isEmpty() && state.cells().isEmpty()) {
+      return writer.toByteString();
+    }
     int[] sources = new int[columns.size()];
     int otherCount = base.values().size() + state.cells().size();
     writer.writeNumber(columns.size());
@@ -168,6 +171,9 @@ final class RowMetadata {
       base = new Base(kind, readVersion(reader), version, readVersion(reader), values);
     }
     Map<String, Cell> cells = new HashMap<>();
+    if (!reader.hasRemaining()) {
+      return new RowState(base, cells);
+    }
     int columnCount = reader.readIndex(columns.size() + 1);
 
     for (int index = 0; index < columnCount; index++) {
@@ -207,6 +213,15 @@ final class RowMetadata {
       hashVersion(reader);
       hashVersion(reader);
     }
+    long cellSum = reader.hasRemaining() ? hashCells(reader) : 0;
+    return new RowSummary(
+        kind != Base.Kind.NONE && kind != Base.Kind.DELETE,
+        timestamp,
+        checksum,
+        RowDigests.combineHashes(checksum, baseHash, cellSum));
+  }
+
+  private static long hashCells(BinaryReader reader) {
     long cellSum = 0;
     for (int count = reader.readCount(); count > 0; count--) {
       cellSum += reader.readNumber() == FROM_CELL ? hashVersion(reader) : 0;
@@ -219,11 +234,7 @@ final class RowMetadata {
       String columnId = reader.readText();
       cellSum += hashVersion(reader) + RowDigests.hashIncrements(columnId, reader.readValue());
     }
-    return new RowSummary(
-        kind != Base.Kind.NONE && kind != Base.Kind.DELETE,
-        timestamp,
-        checksum,
-        RowDigests.combineHashes(checksum, baseHash, cellSum));
+    return cellSum;
   }
 
   /** Returns the timestamp of {@link #summarizeState}. */

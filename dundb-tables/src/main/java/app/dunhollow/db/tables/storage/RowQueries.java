@@ -122,7 +122,7 @@ final class RowQueries {
     return "main." + Names.quote(table.getName()) + " AS " + ROW;
   }
 
-  private static String qualify(String columnId) {
+  static String qualify(String columnId) {
     return ROW + "." + Names.quote(columnId);
   }
 }

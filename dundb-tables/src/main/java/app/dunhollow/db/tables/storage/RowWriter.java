@@ -96,7 +96,8 @@ public final class RowWriter {
     int checksum = RowChecksums.computeChecksum(tableHash, key, state);
     checksums.replaceRow(previousChecksum, checksum);
     if (rowNumber == null) {
-      hiddenRecords.addRow(tableNumber, key, metadata.encodeState(state, checksum, List.of()));
+      hiddenRecords.addRow(
+          tableNumber, HiddenKeys.packKey(key), metadata.encodeState(state, checksum, List.of()));
     } else {
       visibleRecords.addRow(tableNumber, rowNumber, metadata.encodeState(state, checksum, columns));
     }
@@ -106,7 +107,9 @@ public final class RowWriter {
   public void deleteMetadata(ByteString key, @Nullable Long rowNumber) {
     if (rowNumber == null) {
       connection.execute(
-          "DELETE FROM _dundb_hidden WHERE table_number = ? AND key = ?", tableNumber, key);
+          "DELETE FROM _dundb_hidden WHERE table_number = ? AND key = ?",
+          tableNumber,
+          HiddenKeys.packKey(key));
     } else {
       connection.execute(
           "DELETE FROM _dundb_visible WHERE table_number = ? AND row_number = ?",

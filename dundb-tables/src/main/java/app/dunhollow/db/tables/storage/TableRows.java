@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class TableRows {
   private static final String SELECT_HIDDEN =
       "SELECT key, state FROM _dundb_hidden WHERE table_number = ? AND key > ? ORDER BY key";
+  private static final String SELECT_HIDDEN_IN_KEY_ORDER =
+      "SELECT key, state FROM _dundb_hidden WHERE table_number = ? ORDER BY "
+          + HiddenKeys.UNPACKED_SQL;
   private static final int MAX_BATCH_BYTES = 4 * 1024 * 1024;
 
   private final SqlConnection connection;
@@ -204,7 +207,14 @@ public final class TableRows {
             || connection.queryValue(
                     "SELECT 1 FROM _dundb_hidden WHERE table_number = ?", ids.findNumber(tableId))
                 != null)) {
-      findMetadata(getQueries().getHiddenLookup(), rowCount, getKey, visitor);
+      findMetadata(
+          getQueries().getHiddenLookup(),
+          rowCount,
+          index -> {
+            List<?> key = getKey.apply(index);
+            return key.isEmpty() ? key : List.of(HiddenKeys.packKey((ByteString) key.get(0)));
+          },
+          visitor);
     }
   }
 
@@ -273,18 +283,13 @@ public final class TableRows {
         return true;
       }
     }
-    return connection.queryValue(
-            "SELECT 1 FROM _dundb_hidden WHERE table_number = ? AND key BETWEEN ? AND ?",
-            ids.findNumber(tableId),
-            first.key(),
-            last.key())
-        != null;
+    return HiddenKeys.mayHaveKeyBetween(
+        connection, ids.findNumber(tableId), first.key(), last.key());
   }
 
   /** Visits every state, tombstones too, in key order. {@code visitor} must not write. */
   public void scanStates(BiConsumer<ByteString, RowState> visitor) {
-    try (RowCursor cursor =
-        connection.query(SELECT_HIDDEN, ids.findNumber(tableId), ByteString.EMPTY)) {
+    try (RowCursor cursor = connection.query(SELECT_HIDDEN_IN_KEY_ORDER, ids.findNumber(tableId))) {
       HiddenScan hidden = new HiddenScan(cursor, visitor);
       scanVisibleRows(
           (row, rowNumber) -> {
@@ -339,7 +344,7 @@ public final class TableRows {
 
   /**
    * Visits at most {@code maxRowCount} hidden states after {@code startKey}, and fewer if they are
-   * large. Returns the last key, or null if there was none.
+   * large. Returns the next {@code startKey}, or null if there was no state.
    */
   public @Nullable ByteString scanHiddenStates(
       ByteString startKey, int maxRowCount, Consumer<KeyedRow> visitor) {
@@ -354,7 +359,8 @@ public final class TableRows {
         key = toBytes(row[0]);
         ByteString stored = toBytes(row[1]);
         byteCount += stored.size();
-        visitor.accept(KeyedRow.fromEncodedKey(key, decodeHiddenState(key, stored)));
+        ByteString rowKey = HiddenKeys.unpackKey(key);
+        visitor.accept(KeyedRow.fromEncodedKey(rowKey, decodeHiddenState(rowKey, stored)));
       }
     }
     return key;
@@ -537,7 +543,7 @@ public final class TableRows {
     /** A null {@code endKey} visits all remaining states. */
     void visitStatesBefore(@Nullable ByteString endKey) {
       for (; nextRecord != null; nextRecord = cursor.readValues()) {
-        ByteString key = toBytes(nextRecord[0]);
+        ByteString key = HiddenKeys.unpackKey(toBytes(nextRecord[0]));
         if (endKey != null && Bytes.ORDER.compare(key, endKey) > 0) {
           return;
         }

@@ -90,7 +90,10 @@ public final class TimeOrderedRows {
       connection.createFunction(TIMESTAMP_FUNCTION, new TimestampFunction());
     }
     try (RowCursor visible = querySortedVisible(bounds);
-        RowCursor hidden = bounds.hasHidden() ? querySorted(toHiddenSql(), 1, bounds) : null) {
+        RowCursor hidden =
+            bounds.hasHidden()
+                ? querySorted(toHiddenSql(), HiddenKeys.UNPACKED_SQL, bounds)
+                : null) {
       StateRecord nextVisible = readRecord(visible);
       StateRecord nextHidden = readRecord(hidden);
       while (nextVisible != null || nextHidden != null) {
@@ -123,22 +126,20 @@ public final class TimeOrderedRows {
     return querySorted(
         toVisibleSql(table, "json_each(?4) AS _dundb_interval CROSS JOIN ")
             + " AND _dundb_record.row_number BETWEEN _dundb_interval.value ->> 0 AND _dundb_interval.value ->> 1",
-        table.getKeyColumns().size(),
+        Names.joinSql(
+            table.getDefinition().keyIds(), ", ", id -> RowQueries.qualify(id) + " COLLATE BINARY"),
         bounds,
         "[" + intervals + "]");
   }
 
-  private RowCursor querySorted(String sql, int keyColumnCount, Bounds bounds, Object... others) {
+  private RowCursor querySorted(String sql, String keySql, Bounds bounds, Object... others) {
     String timestamp = TIMESTAMP_FUNCTION + "(_dundb_record.state)";
-    StringBuilder sorted =
-        new StringBuilder(sql + " AND " + timestamp + " BETWEEN ?2 AND ?3 ORDER BY " + timestamp);
-    for (int index = 0; index < keyColumnCount; index++) {
-      sorted.append(", ").append(KEY_INDEX + index + 1).append(" COLLATE BINARY");
-    }
+    String sorted =
+        sql + " AND " + timestamp + " BETWEEN ?2 AND ?3 ORDER BY " + timestamp + ", " + keySql;
     List<Object> parameters =
         new ArrayList<>(List.of(tableNumber, bounds.firstTimestamp(), bounds.lastTimestamp()));
     Collections.addAll(parameters, others);
-    return connection.query(sorted.toString(), parameters.toArray());
+    return connection.query(sorted, parameters.toArray());
   }
 
   private static String toHiddenSql() {
@@ -166,7 +167,7 @@ public final class TimeOrderedRows {
     ByteString metadata = TableRows.toBytes(values[METADATA_INDEX]);
     ByteString key =
         rowNumber == null && values.length > KEY_INDEX
-            ? TableRows.toBytes(values[KEY_INDEX])
+            ? HiddenKeys.unpackKey(TableRows.toBytes(values[KEY_INDEX]))
             : values.length == KEY_INDEX
                 ? ByteString.EMPTY
                 : RowKeys.encodeKey(TableRows.toKeyValues(values, KEY_INDEX, values.length));
