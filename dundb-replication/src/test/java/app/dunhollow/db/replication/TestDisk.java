@@ -3,15 +3,23 @@ package app.dunhollow.db.replication;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotBase;
+import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.ManifestBody;
+import app.dunhollow.db.replication.proto.SnapshotRecord;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +62,12 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
   public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsNoSnapshots;
+
+  /**
+   * Whether a snapshot's header lists a hash of each chunk's row, by which a later one reuses it.
+   */
+  public boolean reusesChunks;
+
   public boolean buildsInvalidSnapshots;
   public boolean exceedsSnapshotLimit;
   public boolean acceptsInvalidSnapshots;
@@ -75,6 +89,22 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
   public Set<String> getRows() {
     return committedRows;
+  }
+
+  /** Returns the record key of the first object of a chunk of the snapshot in {@code slot}. */
+  public ByteString findChunkKey(long slot, int chunkIndex) {
+    SnapshotRecord record =
+        new RecordStore(this)
+            .getMessage(RecordType.MANIFEST.createKey(slot), SnapshotRecord.parser());
+    return record.hasSharedManifest()
+        ? RecordType.CHUNK
+            .createKey(0)
+            .concat(
+                RefusedInputException.parseInput(
+                        ManifestBody.parser(), record.getSharedManifest().getBody())
+                    .getChunks(chunkIndex)
+                    .getHash())
+        : RecordType.CHUNK.createKey(slot, chunkIndex);
   }
 
   public void corruptRecord(ByteString key) {
@@ -169,7 +199,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   @Override
   public boolean isValidSnapshot(Iterator<ByteString> chunks, BigInteger commitCount) {
     return acceptsInvalidSnapshots
-        || chunks.next().toStringUtf8().replace(LATER_FORMAT_PREFIX, "").equals("valid");
+        || chunks.next().toStringUtf8().replace(LATER_FORMAT_PREFIX, "").startsWith("valid");
   }
 
   @Override
@@ -212,6 +242,8 @@ public final class TestDisk implements GroupStore, ReplicatedState {
     List<String> pinnedRows =
         buildsInvalidSnapshots ? List.of("row of an invalid snapshot") : List.copyOf(committedRows);
     return new SnapshotSource() {
+      private final BitSet reproducedIndexes = new BitSet();
+
       @Override
       public ByteString writeChunks(Consumer<ByteString> sink) {
         builtSnapshotCount++;
@@ -221,6 +253,44 @@ public final class TestDisk implements GroupStore, ReplicatedState {
         pinnedRows.forEach(row -> sink.accept(ByteString.copyFromUtf8(row)));
         return ByteString.copyFromUtf8(
             (upgraded ? LATER_FORMAT_PREFIX : "") + (buildsInvalidSnapshots ? "invalid" : "valid"));
+      }
+
+      @Override
+      public ByteString writeReusableChunks(SnapshotDraft draft) {
+        if (!reusesChunks) {
+          return writeChunks(draft::addChunk);
+        }
+        List<String> baseHashes = readRowHashes(draft.getBase());
+        List<String> hashes = new ArrayList<>();
+        List<String> newRows = new ArrayList<>();
+        reproduceChunks(draft.getBase());
+        for (String row : pinnedRows) {
+          int index = baseHashes.indexOf(hashRow(row));
+          if (index > 0 && (draft.getBase().isStored(index) || reproducedIndexes.get(index))) {
+            draft.reuseChunk(index);
+            hashes.add(hashRow(row));
+          } else {
+            newRows.add(row);
+          }
+        }
+        for (String row : newRows) {
+          draft.addChunk(ByteString.copyFromUtf8(row));
+          hashes.add(hashRow(row));
+        }
+        builtSnapshotCount++;
+        return ByteString.copyFromUtf8(
+            (buildsInvalidSnapshots ? "invalid " : "valid ") + String.join(" ", hashes));
+      }
+
+      @Override
+      public void reproduceChunks(SnapshotBase base) {
+        List<String> baseHashes = readRowHashes(base);
+        for (String row : pinnedRows) {
+          int index = baseHashes.indexOf(hashRow(row));
+          if (index > 0 && !base.isStored(index)) {
+            reproducedIndexes.set(index, base.tryStoreChunk(index, ByteString.copyFromUtf8(row)));
+          }
+        }
       }
 
       @Override
@@ -242,5 +312,13 @@ public final class TestDisk implements GroupStore, ReplicatedState {
       @Override
       public void close() {}
     };
+  }
+
+  private static List<String> readRowHashes(SnapshotBase base) {
+    return List.of(base.getHeader().toStringUtf8().split(" ", -1));
+  }
+
+  private static String hashRow(String row) {
+    return Integer.toHexString(row.hashCode());
   }
 }

@@ -19,6 +19,7 @@ public final class SymmetricKey {
 
   private static final int NONCE_LENGTH = 12;
   private static final int TAG_LENGTH = 16;
+  private static final ByteString ZERO_NONCE = Bytes.wrap(new byte[NONCE_LENGTH]);
   private static final ThreadLocal<Cipher> CIPHER =
       ThreadLocal.withInitial(SymmetricKey::createCipher);
 
@@ -35,8 +36,26 @@ public final class SymmetricKey {
 
   /** Returns the nonce, the ciphertext and the tag, concatenated. */
   public ByteString encrypt(ByteString plaintext, ByteString associatedData, Random random) {
+    return encryptWithNonce(plaintext, associatedData, Bytes.generateRandom(random, NONCE_LENGTH));
+  }
+
+  /**
+   * Returns the ciphertext and the tag under a nonce of zeros. Only one such result of a key may
+   * ever be stored or sent.
+   */
+  public ByteString encryptOnce(ByteString plaintext, ByteString associatedData) {
+    return encryptWithNonce(plaintext, associatedData, ZERO_NONCE).substring(NONCE_LENGTH);
+  }
+
+  /** Reverses {@link #encryptOnce}; returns null if {@code sealed} fails authentication. */
+  public @Nullable ByteString decryptOnce(ByteString sealed, ByteString associatedData) {
+    return decrypt(ZERO_NONCE.concat(sealed), associatedData);
+  }
+
+  private ByteString encryptWithNonce(
+      ByteString plaintext, ByteString associatedData, ByteString nonce) {
     byte[] output = new byte[NONCE_LENGTH + plaintext.size() + TAG_LENGTH];
-    Bytes.generateRandom(random, NONCE_LENGTH).copyTo(output, 0);
+    nonce.copyTo(output, 0);
     try {
       initializeCipher(Cipher.ENCRYPT_MODE, output, associatedData)
           .doFinal(plaintext.toByteArray(), 0, plaintext.size(), output, NONCE_LENGTH);

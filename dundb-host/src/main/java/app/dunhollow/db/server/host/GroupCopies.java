@@ -130,7 +130,7 @@ final class GroupCopies {
     checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
     checkAuthor(state, manifest.getAuthor(), false, source);
     checkInput(state.getAncestry().containsAll(manifest.getFrontier()), "Snapshot lacks entries");
-    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest, /* forLog= */ false);
     for (int index = 0; index < copy.getChunksCount(); index++) {
       snapshot.getObjects().storeObject(index, copy.getChunks(index));
     }

@@ -9,12 +9,13 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds missing records, which no checksum shows. The group's replica may commit meanwhile. */
@@ -23,7 +24,7 @@ final class StoredGroupCheck {
   private final GroupId groupId;
   private final GroupStore store;
   private final @Nullable ByteString initialDigest;
-  private final Map<Long, Integer> chunkCountsBySlot = new HashMap<>();
+  private final Set<ByteString> chunkKeys = new HashSet<>();
   private long logItemCount;
   private @Nullable ByteString upgradedDigest;
 
@@ -37,7 +38,7 @@ final class StoredGroupCheck {
   /** Call for each stored key, in order. */
   void countRecord(ByteString key) {
     if (RecordType.CHUNK.matchesKey(key)) {
-      chunkCountsBySlot.merge(RecordType.readNumber(key), 1, Integer::sum);
+      chunkKeys.add(key);
     } else if (key.equals(RecordType.LOG.createKey(logItemCount + 1))) {
       logItemCount++;
     }
@@ -84,8 +85,9 @@ final class StoredGroupCheck {
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
     if (logItemCount < state.getLog().getEnd()
         || (snapshot != null
-            && chunkCountsBySlot.getOrDefault(snapshot.getSlot(), 0)
-                < snapshot.getObjects().getObjectCount())) {
+            && !IntStream.range(0, snapshot.getObjects().getObjectCount())
+                .mapToObj(snapshot.getObjects()::getKey)
+                .allMatch(chunkKeys::contains))) {
       return false;
     }
     ByteString digest =

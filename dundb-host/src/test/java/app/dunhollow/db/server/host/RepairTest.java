@@ -218,7 +218,8 @@ class RepairTest {
     GroupStore store = host.storage.getStore(founder.groupId);
     long keyCount = listKeys(store, type).size();
     SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
-    changes.put(listKeys(store, type).get(0), ByteString.EMPTY);
+    // The first record of that type only reserves the slot of the shared objects.
+    changes.put(listKeys(store, type).get(type == RecordType.MANIFEST ? 1 : 0), ByteString.EMPTY);
     store.commit(changes);
 
     fleet.scheduler.advanceTime(Scrubber.FIRST_PASS_DELAY_MILLIS + 10_000);

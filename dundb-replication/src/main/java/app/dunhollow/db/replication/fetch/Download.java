@@ -36,7 +36,7 @@ final class Download {
     sources.forEach(source -> source.updateProgress(missing, loop));
     List<Source> working = new ArrayList<>(sources);
     working.removeIf(Source::isStalled);
-    BitSet unassigned = limitToWindow(missing);
+    BitSet unassigned = limitToWindow(objects.listRequestable());
     Map<Source, BitSet> shares = new HashMap<>();
     working.sort(Comparator.comparing(source -> source.isPaused(nowMillis)));
     working.forEach(

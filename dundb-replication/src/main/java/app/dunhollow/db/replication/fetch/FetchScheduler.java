@@ -11,6 +11,8 @@ import app.dunhollow.db.replication.proto.ObjectReply;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,6 +81,24 @@ public final class FetchScheduler {
     download.sources.add(
         new Source(download.objects, peer, purpose, pushedCount, listener, loop.getNowMillis()));
     finishIfDone(download);
+  }
+
+  /** Notes that the source {@code peer} also sends the objects in {@code bitmap} unasked. */
+  public void expectObjects(Channel peer, ObjectSetId id, ByteString bitmap) {
+    Download download = downloads.get(id);
+    if (download != null) {
+      BitSet indexes = Bitmaps.decode(bitmap, download.objects.getObjectCount());
+      download.sources.stream()
+          .filter(source -> source.peer.equals(peer))
+          .forEach(source -> source.getRequested().or(indexes));
+    }
+  }
+
+  /** Returns whether a peer that is not suspected of a failure is a source of {@code id}. */
+  public boolean isDownloading(ObjectSetId id) {
+    Download download = downloads.get(id);
+    return download != null
+        && download.sources.stream().anyMatch(source -> !source.peer.isSuspected());
   }
 
   public boolean isSource(Channel peer, ObjectSetId id) {

@@ -63,10 +63,17 @@ public final class ObjectServer {
    * unasked.
    */
   public void offerObjects(ObjectSet objects, ObjectPurpose purpose, int pushedCount) {
+    BitSet pushed = new BitSet();
+    pushed.set(objects.getObjectCount() - pushedCount, objects.getObjectCount());
+    offerObjects(objects, purpose, pushed);
+  }
+
+  /** Like the other form, for any {@code pushed} objects. */
+  void offerObjects(ObjectSet objects, ObjectPurpose purpose, BitSet pushed) {
     transfers
         .computeIfAbsent(new TransferKey(objects.getId(), purpose), key -> new Transfer(objects))
         .requested
-        .set(objects.getObjectCount() - pushedCount, objects.getObjectCount());
+        .or(pushed);
   }
 
   /** Returns whether the peer has yet to finish a transfer for {@code purpose}. */

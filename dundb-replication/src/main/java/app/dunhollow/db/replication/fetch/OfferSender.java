@@ -11,7 +11,10 @@ import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.PartialDownload;
 import app.dunhollow.db.replication.proto.SnapshotOffer;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.List;
 
 /** Offers snapshots and split commits to one peer, and decides which objects follow unasked. */
@@ -21,6 +24,9 @@ public final class OfferSender {
 
   /** A larger item waits for a request, because the peer may have other sources or not need it. */
   private static final long MAX_PUSHED_BYTES = 1024 * 1024;
+
+  /** A member may hold or reproduce most chunks of a reusable snapshot. */
+  private static final long MAX_PUSHED_REUSABLE_BYTES = 256 * 1024;
 
   private final Channel channel;
   private final ObjectServer server;
@@ -68,17 +74,50 @@ public final class OfferSender {
   }
 
   public void offerLogSnapshot(StoredSnapshot snapshot) {
-    boolean pushed = snapshot.getManifest().getByteCount() <= MAX_PUSHED_BYTES;
-    offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, List.of());
+    Manifest manifest = snapshot.getManifest();
+    if (manifest.getByteCount()
+        <= (manifest.isReusable() ? MAX_PUSHED_REUSABLE_BYTES : MAX_PUSHED_BYTES)) {
+      offerJoinSnapshot(snapshot, Long.MAX_VALUE, List.of());
+    } else {
+      // From the header, the peer learns which chunks its rows yield.
+      offerSnapshot(
+          snapshot,
+          SnapshotOffer.newBuilder(),
+          manifest.isReusable() ? manifest.listHeaderObjects() : new BitSet());
+    }
   }
 
+  /** Sends the first objects that the peer lacks unasked, until they reach {@code pushedBytes}. */
   public void offerJoinSnapshot(
-      StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) {
-    offerSnapshot(snapshot, ObjectPurpose.LOG_ITEM, pushed, keyShares);
+      StoredSnapshot snapshot, long pushedBytes, List<KeyShares> keyShares) {
+    StoredObjects objects = snapshot.getObjects();
+    int lackedCount = countLackedObjects(objects);
+    SnapshotOffer.Builder offer = SnapshotOffer.newBuilder().addAllKeyShares(keyShares);
+    BitSet pushed = new BitSet();
+    if (pushedBytes >= snapshot.getManifest().getByteCount()) {
+      offer.setPushedCount(lackedCount);
+    } else {
+      long remainingBytes = pushedBytes;
+      for (int index = objects.getObjectCount() - lackedCount;
+          index < objects.getObjectCount() && remainingBytes > 0;
+          index++) {
+        pushed.set(index);
+        remainingBytes -= objects.getObjectBytes(index);
+      }
+    }
+    offerSnapshot(snapshot, offer, pushed);
   }
 
   public void offerOptionalSnapshot(StoredSnapshot snapshot) {
-    offerSnapshot(snapshot, ObjectPurpose.OPTIONAL_SNAPSHOT, false, List.of());
+    offerOptionalSnapshot(snapshot, ByteString.EMPTY);
+  }
+
+  /** Sends unasked what a peer lacks that has the snapshot {@code baseId}, if that is known. */
+  public void offerOptionalSnapshot(StoredSnapshot snapshot, ByteString baseId) {
+    offerSnapshot(
+        snapshot,
+        SnapshotOffer.newBuilder().setOptional(true),
+        snapshot.listObjectsOutside(baseId));
   }
 
   /** Sends the objects that take priority over the rest of the log. */
@@ -91,17 +130,17 @@ public final class OfferSender {
   }
 
   private void offerSnapshot(
-      StoredSnapshot snapshot, ObjectPurpose purpose, boolean pushed, List<KeyShares> keyShares) {
-    int pushedCount = pushed ? countLackedObjects(snapshot.getObjects()) : 0;
-    channel.sendMessage(
-        SyncMessage.newBuilder()
-            .setSnapshotOffer(
-                SnapshotOffer.newBuilder()
-                    .setManifest(snapshot.getManifest().toMessage())
-                    .setOptional(purpose == ObjectPurpose.OPTIONAL_SNAPSHOT)
-                    .setPushedCount(pushedCount)
-                    .addAllKeyShares(keyShares)));
-    server.offerObjects(snapshot.getObjects(), purpose, pushedCount);
+      StoredSnapshot snapshot, SnapshotOffer.Builder offer, BitSet pushedObjects) {
+    StoredObjects objects = snapshot.getObjects();
+    BitSet pushed =
+        objects.countBytes(pushedObjects) <= MAX_PUSHED_BYTES ? pushedObjects : new BitSet();
+    offer.setManifest(snapshot.getManifest().toMessage()).setPushedObjects(Bitmaps.encode(pushed));
+    channel.sendMessage(SyncMessage.newBuilder().setSnapshotOffer(offer));
+    pushed.set(objects.getObjectCount() - offer.getPushedCount(), objects.getObjectCount());
+    server.offerObjects(
+        objects,
+        offer.getOptional() ? ObjectPurpose.OPTIONAL_SNAPSHOT : ObjectPurpose.LOG_ITEM,
+        pushed);
   }
 
   private int countLackedObjects(StoredObjects objects) {

@@ -23,6 +23,7 @@ import app.dunhollow.db.replication.session.SessionFactory;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.OwnAddresses;
@@ -44,6 +45,9 @@ public final class Donor {
           .setReason("other joiners fill this network's uplink")
           .setSharedUplink(true)
           .build();
+
+  /** What a new stream can send before the joiner's first request arrives. */
+  private static final long FIRST_ROUND_TRIP_BYTES = 64 * 1024;
 
   private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
@@ -88,7 +92,7 @@ public final class Donor {
 
   /** Forgets the transfers that have ended, and returns whether a deferred join may start. */
   public boolean removeEndedTransfers() {
-    transfers.removeEndedTransfers();
+    transfers.removeEndedTransfers(snapshotDemand::isArriving);
     boolean hasLocalCapacity = introductions.isRetryDue();
     return queue.isRetryDue() || hasLocalCapacity;
   }
@@ -145,8 +149,15 @@ public final class Donor {
     }
     InvitationRecord requirement =
         SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
+    state.getSnapshots().markSuspected(request.getSummary().getInvalidSnapshotIdsList());
     StoredSnapshot snapshot = selectSnapshot(request, requirement);
-    if (snapshot == null && needsSnapshot(request, requirement)) {
+    boolean needsSnapshot = snapshot == null && needsSnapshot(request, requirement);
+    if (needsSnapshot) {
+      snapshot =
+          snapshotDemand.findArrivingSnapshot(
+              requirement, request.getSummary().getInvalidSnapshotIdsList());
+    }
+    if (needsSnapshot && snapshot == null) {
       snapshotDemand.addDeferredJoin(channel, requirement);
       return createDeferral(
           "it needs a snapshot without deleted values, which a writer must build", List.of());
@@ -245,13 +256,18 @@ public final class Donor {
             .setJoinAccepted(
                 accepted.addAllTarget(EntryId.toMessages(target)).setEstimatedBytes(byteCount)));
     transfers.addTransfer(session, snapshot, byteCount);
+    if (snapshot != null && !snapshot.getState().getComplete()) {
+      snapshotDemand.recordEarlyJoin(snapshot);
+    }
     if (snapshot != null) {
 
       session
           .getSender()
           .startWithSnapshot(
               snapshot,
-              !accepted.getLocalPeers().getReachable(),
+              accepted.getLocalPeers().getReachable()
+                  ? 0
+                  : mayHoldObjects(request, snapshot) ? FIRST_ROUND_TRIP_BYTES : Long.MAX_VALUE,
               state
                   .getKeyRing()
                   .listSharesOf(
@@ -315,6 +331,19 @@ public final class Donor {
     long addedTailBytes =
         current.getState().getCoveredCommitBytes() - partial.getState().getCoveredCommitBytes();
     return storedBytes > addedTailBytes ? partial : current;
+  }
+
+  /** Returns whether the joiner may have objects of {@code snapshot} that its request omits. */
+  private static boolean mayHoldObjects(JoinRequest request, StoredSnapshot snapshot) {
+    Manifest manifest = snapshot.getManifest();
+    return request.getRequestsObjects()
+        || (manifest.isReusable()
+            && request.getSummary().getPartialDownloadsList().stream()
+                .anyMatch(
+                    download ->
+                        download.getStoredCount() > 1
+                            && download.getSet().hasSnapshotId()
+                            && !download.getSet().equals(manifest.getSetId())));
   }
 
   private static boolean needsSnapshot(JoinRequest request, InvitationRecord invitation) {

@@ -117,11 +117,16 @@ final class JoinTransfers {
     return latestDurationMillis;
   }
 
-  void removeEndedTransfers() {
+  /** Also ends the transfers of incomplete snapshots that no longer match {@code isArriving}. */
+  void removeEndedTransfers(Predicate<StoredSnapshot> isArriving) {
     for (Iterator<Transfer> iterator = transfers.iterator(); iterator.hasNext(); ) {
       Transfer transfer = iterator.next();
       SyncSession session = transfer.session();
       StoredSnapshot snapshot = transfer.snapshot();
+      if (snapshot != null && !snapshot.getState().getComplete() && !isArriving.test(snapshot)) {
+        // The joiner keeps its objects, and its next request makes this host ask another writer.
+        session.getChannel().close();
+      }
       boolean ended = !session.isServingJoin() || session.getChannel().isClosed();
       // A short transfer saves the write. A long one must also survive this machine's restart.
       if (snapshot != null && (ended || isSlow(session))) {

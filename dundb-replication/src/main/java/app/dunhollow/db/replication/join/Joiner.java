@@ -397,6 +397,7 @@ public final class Joiner {
         JoinRequest.newBuilder()
             .setProof(proof)
             .setWithoutSnapshot(withoutSnapshot)
+            .setRequestsObjects(transfer != null && state.getSnapshots().getPartial() != null)
             .setSummary(summarizer.describeFrontier(donor));
     OwnAddresses.listAddresses(state.getMachine(), state)
         .forEach(address -> request.addAddresses(address.uri()));

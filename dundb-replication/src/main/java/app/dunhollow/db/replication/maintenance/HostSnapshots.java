@@ -1,11 +1,16 @@
 package app.dunhollow.db.replication.maintenance;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * On a host: passes the current snapshot to the other hosts, and asks a writer for the next one.
  */
 final class HostSnapshots {
+  private static final int MAX_SENT_HEADER_BYTES = 1024 * 1024;
+
   private final ReplicaState state;
   private final SyncSessionTable sessions;
   private final SnapshotDemand snapshotDemand;
@@ -79,6 +86,14 @@ final class HostSnapshots {
         session ->
             !canBuild(session) || !session.isCaughtUp() || !session.getSender().hasSentAll());
     Collections.shuffle(writers, state.getMachine().environment().random());
+    // The author of the present snapshot stores its chunks, and so builds the next one at least
+    // cost.
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    if (current != null && current.getManifest().isReusable() && !current.isSuspected()) {
+      writers.sort(
+          Comparator.comparing(
+              session -> !session.getPeer().equals(current.getManifest().getAuthor())));
+    }
     if (urgent) {
       writers.sort(
           Comparator.comparing(
@@ -95,8 +110,30 @@ final class HostSnapshots {
       askedWriters.remove(writer);
       askedWriters.add(writer);
       timer.recordAttempt();
-      writer.getOptionalSnapshots().requestBuild(weight);
+      writer.getOptionalSnapshots().requestBuild(createRequest(writer.getPeer(), urgent));
     }
+  }
+
+  private SnapshotBuildRequest createRequest(MachineId writer, boolean urgent) {
+    SnapshotBuildRequest.Builder request =
+        SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight).setUrgent(urgent);
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    if (current == null || !current.getManifest().isReusable()) {
+      return request.build();
+    }
+    if (current.isSuspected()) {
+      return request.setWithoutBase(true).build();
+    }
+    Manifest base = current.getManifest();
+    if (!base.getAuthor().equals(writer) && base.getChunkBytes(0) <= MAX_SENT_HEADER_BYTES) {
+      try {
+        request.setBaseHeader(current.readChunk(0)).setBaseManifest(base.toMessage());
+      } catch (CorruptRecordException e) {
+        // The writer builds on its own snapshot, and the result replaces this one.
+        return request.build();
+      }
+    }
+    return request.setBaseId(base.getId()).build();
   }
 
   private static boolean canBuild(SyncSession session) {

@@ -56,7 +56,7 @@ public final class LostItemRecovery {
     }
     for (ByteString key : keys) {
       if (RecordType.CHUNK.matchesKey(key)) {
-        recoverSnapshot(requireNonNull(snapshots.findBySlot(RecordType.readNumber(key))));
+        recoverSnapshot(requireNonNull(snapshots.findByChunkKey(key)));
         return;
       }
       if (!recoverItem(ObjectLookup.findLogPosition(state, key))) {

@@ -2,12 +2,14 @@ package app.dunhollow.db.replication.maintenance;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.SnapshotBuildRequest;
@@ -15,9 +17,13 @@ import app.dunhollow.db.replication.session.HiddenAncestors;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
+import app.dunhollow.db.replication.snapshot.BuildOrder;
+import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
+import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +41,8 @@ public final class SnapshotScheduler {
 
   /** Remains free for writes during a build. */
   private static final long SPACE_RESERVE_BYTES = 1024 * 1024;
+
+  private static final int REUSABLE_LEVEL = 2;
 
   private final ReplicaState state;
   private final EventLoop loop;
@@ -85,6 +93,7 @@ public final class SnapshotScheduler {
     } else if (!builder.isBuilding()) {
       updateDevice();
     }
+    startReproductions();
     snapshotDemand.endPass();
     state
         .getSnapshots()
@@ -187,12 +196,94 @@ public final class SnapshotScheduler {
             ? null
             : requireNonNull(state.getApplier()).openSnapshot();
     if (keyId != null && source != null) {
+      List<SnapshotBuildRequest> requests = new ArrayList<>();
+      requestersOfLastBuild.forEach(
+          session ->
+              requests.add(requireNonNull(session.getOptionalSnapshots().getBuildRequest())));
+      boolean reusable = state.getMembership().getFeatureLevel() >= REUSABLE_LEVEL;
       builder.startBuild(
           source,
-          requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips(),
-          replayedTips,
-          keyId,
-          requireNonNull(state.getKeyRing().findKey(keyId)));
+          new BuildOrder(
+              requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips(),
+              replayedTips,
+              keyId,
+              requireNonNull(state.getKeyRing().findKey(keyId)),
+              reusable,
+              reusable && replayedTips.isEmpty() ? selectBase(requests) : null,
+              snapshotDemand.hasWaitingPeer()
+                  || snapshotDemand.hasUnservedInvitation()
+                  || requests.stream().anyMatch(SnapshotBuildRequest::getUrgent)));
     }
+  }
+
+  /** Prefers the snapshot of a requesting host, because its chunks need no upload. */
+  private BuildOrder.@Nullable Base selectBase(List<SnapshotBuildRequest> requests) {
+    if (requests.stream().anyMatch(SnapshotBuildRequest::getWithoutBase)) {
+      return null;
+    }
+    for (SnapshotBuildRequest request : requests) {
+      BuildOrder.Base base =
+          request.hasBaseManifest()
+              ? parseBase(request)
+              : readBase(state.getSnapshots().findById(request.getBaseId()));
+      if (base != null) {
+        return base;
+      }
+    }
+    return readBase(state.getSnapshots().getCurrent());
+  }
+
+  private BuildOrder.@Nullable Base parseBase(SnapshotBuildRequest request) {
+    try {
+      Manifest manifest = new Manifest(state.getGroupId(), request.getBaseManifest());
+      // Whoever the author is, a chunk is reused only if this device has verified or reproduced it.
+      return manifest.hasValidSignature() && manifest.hasHeader(request.getBaseHeader())
+          ? createBase(manifest, request.getBaseHeader())
+          : null;
+    } catch (RefusedInputException e) {
+      return null;
+    }
+  }
+
+  private BuildOrder.@Nullable Base readBase(@Nullable StoredSnapshot snapshot) {
+    try {
+      return snapshot == null || snapshot.isSuspected() || !snapshot.getState().getComplete()
+          ? null
+          : createBase(snapshot.getManifest(), snapshot.readChunk(0));
+    } catch (CorruptRecordException e) {
+      return null;
+    }
+  }
+
+  private BuildOrder.@Nullable Base createBase(Manifest manifest, ByteString header) {
+    SymmetricKey key = state.getKeyRing().findKey(manifest.getKeyId());
+    return key == null || !manifest.isReusable()
+        ? null
+        : new BuildOrder.Base(manifest, key, header);
+  }
+
+  /** Starts the reproductions that downloads wait for. */
+  private void startReproductions() {
+    for (StoredSnapshot snapshot : state.getSnapshots().getAll()) {
+      SymmetricKey key = snapshot.takeReproductionKey();
+      if (key != null) {
+        // The task also causes the pass that requests the remaining objects.
+        loop.execute(() -> startReproduction(snapshot, key));
+      }
+    }
+  }
+
+  private void startReproduction(StoredSnapshot snapshot, SymmetricKey key) {
+    try {
+      SnapshotCipher cipher = snapshot.openCipher(key);
+      SnapshotSource source = requireNonNull(state.getApplier()).openAnySnapshot();
+      if (source != null) {
+        builder.startReproduction(source, snapshot, cipher);
+        return;
+      }
+    } catch (CorruptRecordException e) {
+      LOG.warn("The header of an offered snapshot is corrupt: groupId={}", state.getGroupId());
+    }
+    snapshot.endReproduction();
   }
 }

@@ -18,6 +18,11 @@ public interface ObjectSet {
   /** Returns a new set with the indexes of the objects that this machine lacks. */
   BitSet listMissing();
 
+  /** Like {@link #listMissing}, without the objects that this machine may yet derive itself. */
+  default BitSet listRequestable() {
+    return listMissing();
+  }
+
   /** Throws {@link CorruptRecordException} if the object is missing or corrupt. */
   ByteString readObject(int index);
 

@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -25,8 +26,11 @@ public final class StoredObjects implements ObjectSet {
   private final IntFunction<ByteString> createKey;
   private final BitSet missing = new BitSet();
 
-  /** The objects from this index on may be stored, but have not been looked for. */
-  private int uncheckedIndex;
+  /** The objects that may be stored, but have not been looked for. */
+  private final BitSet unchecked = new BitSet();
+
+  private Consumer<ByteString> storeListener = hash -> {};
+  private int requestableCount = Integer.MAX_VALUE;
 
   private int userCount;
   private boolean deleted;
@@ -42,7 +46,33 @@ public final class StoredObjects implements ObjectSet {
     this.id = id;
     this.references = references;
     this.createKey = createKey;
-    uncheckedIndex = storedCount;
+    unchecked.set(Math.min(storedCount, references.size()), references.size());
+  }
+
+  /** {@code listener} gets the hash of each object that {@link #storeObject} stores. */
+  public void setStoreListener(Consumer<ByteString> listener) {
+    storeListener = listener;
+  }
+
+  /** Declares that the object at {@code index} is stored and intact. */
+  public void markStored(int index) {
+    unchecked.clear(index);
+    missing.clear(index);
+  }
+
+  /** Lets only the first {@code count} objects be requested from peers. */
+  public void limitRequests(int count) {
+    requestableCount = count;
+  }
+
+  @Override
+  public BitSet listRequestable() {
+    return listMissing().get(0, requestableCount);
+  }
+
+  /** Returns the record key of the object at {@code index}. */
+  public ByteString getKey(int index) {
+    return createKey.apply(index);
   }
 
   public static ObjectReference describeObject(ByteString content) {
@@ -78,8 +108,9 @@ public final class StoredObjects implements ObjectSet {
 
   @Override
   public BitSet listMissing() {
-    for (; uncheckedIndex < references.size(); uncheckedIndex++) {
-      missing.set(uncheckedIndex, !store.isReadable(createKey.apply(uncheckedIndex)));
+    for (int index = unchecked.nextSetBit(0); index >= 0; index = unchecked.nextSetBit(index)) {
+      missing.set(index, !store.isReadable(createKey.apply(index)));
+      unchecked.clear(index);
     }
     return (BitSet) missing.clone();
   }
@@ -109,19 +140,25 @@ public final class StoredObjects implements ObjectSet {
             && references.get(index).equals(describeObject(content)),
         "Object does not match its signed hash: index=" + index);
     store.putBytes(createKey.apply(index), content);
-    missing.clear(index);
+    markStored(index);
+    storeListener.accept(references.get(index).getHash());
   }
 
   /**
    * Reads every object, counts the corrupt ones as missing, and returns whether none is missing.
    */
   public boolean verifyObjects() {
-    uncheckedIndex = 0;
+    unchecked.set(0, references.size());
     return listMissing().isEmpty();
   }
 
-  public void deleteObjects() {
+  /** Ends every transfer of this set, whose records the caller deletes or keeps for other sets. */
+  public void markDeleted() {
     deleted = true;
+  }
+
+  public void deleteObjects() {
+    markDeleted();
     IntStream.range(0, references.size()).mapToObj(createKey).forEach(store::deleteRecord);
   }
 

@@ -60,6 +60,7 @@ public final class DeletedValueFilter {
 
   void recordSummary(LogSummary summary) {
     invalidSnapshotIds = summary.getInvalidSnapshotIdsList();
+    state.getSnapshots().markSuspected(invalidSnapshotIds);
     metByPeerTables = summary.getRequiredSnapshotInTables();
   }
 
@@ -67,6 +68,13 @@ public final class DeletedValueFilter {
   boolean excludesItem(LogItem item) {
     InvitationRecord invitation = findInvitation();
     return invitation != null && SnapshotRequirement.excludesItem(invitation, item, state);
+  }
+
+  /** Returns whether the peer may get {@code snapshot}, and has not found it invalid. */
+  boolean allowsSnapshot(StoredSnapshot snapshot) {
+    InvitationRecord invitation = findInvitation();
+    return !invalidSnapshotIds.contains(snapshot.getManifest().getId())
+        && (invitation == null || SnapshotRequirement.isMetBySnapshot(invitation, snapshot));
   }
 
   /** Returns a stored snapshot to send instead of the excluded {@code item}, or ahead of it. */

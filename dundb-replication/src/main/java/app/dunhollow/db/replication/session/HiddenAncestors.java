@@ -23,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -194,18 +193,12 @@ public final class HiddenAncestors implements SyncComponent {
   private boolean areTablesDerivable(StoredSnapshot snapshot, Coverage coverage) {
     EntryLog log = state.getLog();
     Manifest manifest = snapshot.getManifest();
+    SymmetricKey snapshotKey = state.getKeyRing().findKey(manifest.getKeyId());
     try (SnapshotSource tables = requireNonNull(state.getApplier()).openSnapshot()) {
       return tables != null
+          && snapshotKey != null
           && tables.isDerivableFrom(
-              IntStream.range(0, manifest.getChunkCount())
-                  .mapToObj(
-                      index ->
-                          decrypt(
-                              manifest.getKeyId(),
-                              key ->
-                                  key.decrypt(
-                                      snapshot.readChunk(index), state.getGroupId().bytes())))
-                  .iterator(),
+              snapshot.readPlaintext(snapshotKey),
               Frontiers.countCommits(manifest.getFrontier()),
               visitor ->
                   LongStream.rangeClosed(coverage.extendPrefix(0, log.getEnd()) + 1, log.getEnd())

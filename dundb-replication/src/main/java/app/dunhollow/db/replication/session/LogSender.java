@@ -59,6 +59,7 @@ public final class LogSender {
   private final OfferSender offers;
   private final QuotaAllowance allowance;
   private final DeletedValueFilter deletedValues;
+  private final SmallerSnapshot smallerSnapshot;
   private final List<EntryId> unsentAssumptions = new ArrayList<>();
   private final Set<ChainId> unprovedChains = new HashSet<>();
 
@@ -106,6 +107,7 @@ public final class LogSender {
     this.deletedValues =
         new DeletedValueFilter(
             state, sessions, snapshotDemand, channel.getPeer(), this::visitPeerSequences);
+    this.smallerSnapshot = new SmallerSnapshot(state, channel, deletedValues);
     this.peerCoverage = new Coverage(log.getAncestry());
   }
 
@@ -155,9 +157,9 @@ public final class LogSender {
    * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
    */
   public void startWithSnapshot(
-      StoredSnapshot snapshot, boolean pushed, List<KeyShares> keyShares) {
+      StoredSnapshot snapshot, long pushedBytes, List<KeyShares> keyShares) {
     stageControls(snapshot);
-    offers.offerJoinSnapshot(snapshot, pushed, keyShares);
+    offers.offerJoinSnapshot(snapshot, pushedBytes, keyShares);
     position = peerCoverage.extendPrefix(position, log.getEnd());
   }
 
@@ -424,6 +426,13 @@ public final class LogSender {
   private boolean sendNextItems(long endPosition, long awaitedPosition) {
     assumeSiblingEntries();
     assumeAncestors();
+    StoredSnapshot shortcut =
+        staging || endPosition < log.getEnd()
+            ? null
+            : smallerSnapshot.findSnapshot(this::estimateBacklogBytes);
+    if (shortcut != null) {
+      return sendSubstitute(shortcut);
+    }
     Batch.Builder batch = Batch.newBuilder();
     for (LogItem item : log.readItems(position + 1, BATCH_BYTES)) {
       if (position == endPosition) {

@@ -45,11 +45,9 @@ public final class OptionalSnapshots {
   }
 
   /** Asks the peer, a writer, for a snapshot that replaces one of {@code weight}. */
-  public void requestBuild(long weight) {
+  public void requestBuild(SnapshotBuildRequest request) {
     awaitingBuild = true;
-    channel.sendMessage(
-        SyncMessage.newBuilder()
-            .setBuildRequest(SnapshotBuildRequest.newBuilder().setSnapshotWeight(weight)));
+    channel.sendMessage(SyncMessage.newBuilder().setBuildRequest(request));
   }
 
   /** Returns whether the peer has offered no snapshot since {@link #requestBuild}. */
@@ -71,7 +69,11 @@ public final class OptionalSnapshots {
     if (snapshot != null
         && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
       peerSnapshotWeight = snapshot.getManifest().getWeight();
-      offers.offerOptionalSnapshot(snapshot);
+      offers.offerOptionalSnapshot(
+          snapshot,
+          buildRequest != null && buildRequest.getUrgent()
+              ? buildRequest.getBaseId()
+              : ByteString.EMPTY);
     }
     buildRequest = null;
   }

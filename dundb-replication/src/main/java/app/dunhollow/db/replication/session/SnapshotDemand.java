@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,12 @@ public final class SnapshotDemand {
   /** The open invitations that require a snapshot which this machine has. */
   private final List<ByteString> servedInvitationIds = new ArrayList<>(0);
 
+  /**
+   * On a host: the reusable snapshots that peers have offered, each with whether it still arrives.
+   */
+  private final Map<StoredSnapshot, BooleanSupplier> arrivals = new LinkedHashMap<>(0);
+
+  private @Nullable StoredSnapshot awaitedByJoiner;
   private long snapshotCount;
   private Set<Set<EntryId>> replayRequests = Set.of();
   private boolean substituteRequested;
@@ -69,6 +76,39 @@ public final class SnapshotDemand {
     this.sessions = sessions;
     this.expiryClock = expiryClock;
     this.durability = durability;
+  }
+
+  /** On a host: notes that {@code snapshot} is on its way here while {@code isActive} holds. */
+  void recordArrival(StoredSnapshot snapshot, BooleanSupplier isActive) {
+    arrivals.put(snapshot, isActive);
+    // The next pass retries the deferred joins.
+    loop.markTopologyChangedIf(!deferredJoins.isEmpty());
+  }
+
+  public boolean isArriving(StoredSnapshot snapshot) {
+    return !snapshot.getState().getComplete()
+        && arrivals.getOrDefault(snapshot, () -> false).getAsBoolean();
+  }
+
+  /**
+   * Returns a snapshot that meets {@code invitation}, and that is still arriving. A joiner can
+   * start on its stored chunks.
+   */
+  public @Nullable StoredSnapshot findArrivingSnapshot(
+      InvitationRecord invitation, List<ByteString> invalidIds) {
+    return arrivals.keySet().stream()
+        .filter(
+            arriving ->
+                isArriving(arriving)
+                    && !invalidIds.contains(arriving.getManifest().getId())
+                    && SnapshotRequirement.isMetBySnapshot(invitation, arriving))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Its admission can close the invitation, but the inviter's upload is needed as before. */
+  public void recordEarlyJoin(StoredSnapshot arriving) {
+    awaitedByJoiner = arriving;
   }
 
   public void recordJoin() {
@@ -139,18 +179,33 @@ public final class SnapshotDemand {
       countServedHosts();
     }
     deferredJoins.keySet().removeIf(Channel::isClosed);
+    arrivals.keySet().removeIf(arriving -> !isArriving(arriving));
+    if (!arrivals.containsKey(awaitedByJoiner)) {
+      awaitedByJoiner = null;
+    }
     substituteRequested = false;
   }
 
   /** Returns whether a peer waits here for a snapshot that this log can yield. */
   public boolean hasWaitingPeer() {
-    return substituteRequested || canMeetAny(deferredJoins.values());
+    if (substituteRequested || deferredJoins.isEmpty()) {
+      return substituteRequested;
+    }
+    // A join that the current snapshot serves is about to be retried.
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    List<InvitationRecord> unserved = new ArrayList<>(deferredJoins.values());
+    unserved.removeIf(
+        invitation ->
+            current != null
+                && !current.isSuspected()
+                && SnapshotRequirement.isMetBySnapshot(invitation, current));
+    return canMeetAny(unserved);
   }
 
   /** Returns whether an open invitation needs a snapshot that this log can yield. */
   public boolean hasUnservedInvitation() {
     updateInvitations();
-    return canMeetAny(openInvitations);
+    return canMeetAny(openInvitations) || (awaitedByJoiner != null && isArriving(awaitedByJoiner));
   }
 
   /** On a host: returns whether fewer than a majority are known to have such a snapshot. */

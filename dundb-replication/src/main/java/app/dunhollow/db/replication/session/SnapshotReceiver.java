@@ -7,6 +7,7 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.fetch.OrderedMessages;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.ObjectSetId;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the snapshots that one peer offers, and the control records that precede them. */
 public final class SnapshotReceiver {
+  /** Fewer missing bytes arrive sooner than a device can compare its rows with their chunks. */
+  private static final long MIN_REPRODUCED_BYTES = 128 * 1024;
+
   private final ReplicaState state;
   private final Durability durability;
   private final FetchScheduler fetchScheduler;
@@ -81,6 +85,7 @@ public final class SnapshotReceiver {
     Manifest manifest = new Manifest(state.getGroupId(), offer.getManifest());
     if (offer.getOptional()) {
       handleOptionalOffer(manifest, offer.getPushedCount());
+      fetchScheduler.expectObjects(channel, manifest.getSetId(), offer.getPushedObjects());
       return;
     }
     StagedControls controls = getStagedControls();
@@ -95,10 +100,18 @@ public final class SnapshotReceiver {
       messages.declineOffer(manifest.getSetId());
       return;
     }
-    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest, /* forLog= */ true);
     SymmetricKey key = state.isHost() ? null : deriveKey(offer, manifest, controls);
+    StoredObjects objects = snapshot.getObjects();
+    if (key != null
+        && manifest.isReusable()
+        && offer.getPushedCount() == 0
+        && state.getGate().isSynced()
+        && objects.countBytes(objects.listMissing()) > MIN_REPRODUCED_BYTES) {
+      snapshot.requestReproduction(key);
+    }
     messages.awaitObjects(
-        snapshot.getObjects(),
+        objects,
         offer.getPushedCount(),
         key == null
             ? () -> {}
@@ -107,6 +120,7 @@ public final class SnapshotReceiver {
           detectPeerRemoval(() -> appendSnapshot(snapshot, controls, key));
           messages.resume();
         });
+    fetchScheduler.expectObjects(channel, manifest.getSetId(), offer.getPushedObjects());
   }
 
   /** An offer is not repeated, so a download on another session is no reason to decline it. */
@@ -131,7 +145,7 @@ public final class SnapshotReceiver {
     }
     fetchScheduler.cancelSource(channel, optionalSetId, ObjectPurpose.OPTIONAL_SNAPSHOT);
     optionalSetId = manifest.getSetId();
-    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest);
+    StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest, /* forLog= */ false);
     fetchScheduler.addSource(
         snapshot.getObjects(),
         channel,
@@ -144,6 +158,11 @@ public final class SnapshotReceiver {
             state.getSnapshots().markComplete(snapshot, state.getLog());
           }
         });
+    if (state.isHost() && manifest.isReusable() && !snapshot.getState().getComplete()) {
+      state.getSnapshots().recordCoverage(snapshot, state.getLog());
+      snapshotDemand.recordArrival(
+          snapshot, () -> fetchScheduler.isDownloading(manifest.getSetId()));
+    }
   }
 
   private @Nullable SymmetricKey deriveKey(

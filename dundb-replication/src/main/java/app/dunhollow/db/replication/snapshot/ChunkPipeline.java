@@ -4,7 +4,6 @@ import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SpeculativeTask;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import com.google.protobuf.ByteString;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Installs stored chunks. While one is merged, another thread decrypts and decodes the next. */
@@ -16,18 +15,18 @@ public final class ChunkPipeline {
 
   private final StoredSnapshot snapshot;
   private final SnapshotInstaller installer;
-  private final UnaryOperator<ByteString> decrypt;
+  private final SnapshotCipher cipher;
   private final Scheduler scheduler;
   private @Nullable Prefetch prefetch;
 
   public ChunkPipeline(
       StoredSnapshot snapshot,
       SnapshotInstaller installer,
-      UnaryOperator<ByteString> decrypt,
+      SnapshotCipher cipher,
       Scheduler scheduler) {
     this.snapshot = snapshot;
     this.installer = installer;
-    this.decrypt = decrypt;
+    this.cipher = cipher;
     this.scheduler = scheduler;
   }
 
@@ -42,7 +41,7 @@ public final class ChunkPipeline {
     if (current != null && current.index() == index) {
       current.merge().getResult().run();
     } else {
-      installer.installChunk(index, decrypt.apply(snapshot.readChunk(index)));
+      installer.installChunk(index, cipher.decryptChunk(index, snapshot.readChunk(index)));
     }
   }
 
@@ -55,6 +54,6 @@ public final class ChunkPipeline {
     return new Prefetch(
         index,
         SpeculativeTask.submit(
-            scheduler, () -> installer.decodeChunk(index, decrypt.apply(ciphertext))));
+            scheduler, () -> installer.decodeChunk(index, cipher.decryptChunk(index, ciphertext))));
   }
 }

@@ -17,6 +17,7 @@ import app.dunhollow.db.replication.proto.SignedManifest;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -25,9 +26,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The signed description of a snapshot: its frontier and the hashes of its encrypted chunks. */
 public final class Manifest {
+  private final GroupId groupId;
   private final SignedManifest message;
   private final ManifestBody body;
   private final ByteString id;
@@ -41,8 +44,11 @@ public final class Manifest {
   /** The index of each chunk's first object, and then the object count. */
   private final int[] chunkStarts;
 
+  private @Nullable Map<ByteString, Integer> objectIndexes;
+
   /** Parses {@code message} without checking its signature. */
   public Manifest(GroupId groupId, SignedManifest message) {
+    this.groupId = groupId;
     this.message =
         SignedManifest.newBuilder()
             .setBody(message.getBody())
@@ -68,6 +74,10 @@ public final class Manifest {
       objects.addAll(chunk.getContinuationsList());
       chunkStarts[index + 1] = objects.size();
     }
+    checkInput(
+        !isReusable()
+            || objects.stream().allMatch(object -> object.getHash().size() == Hashes.LENGTH),
+        "Snapshot has a hash of a wrong length");
     byteCount =
         objects.stream().mapToLong(object -> Integer.toUnsignedLong(object.getByteCount())).sum();
   }
@@ -90,6 +100,54 @@ public final class Manifest {
         .setByteCount(references.get(0).getByteCount())
         .addAllContinuations(references.subList(1, references.size()))
         .build();
+  }
+
+  GroupId getGroupId() {
+    return groupId;
+  }
+
+  /** Returns whether later snapshots can list its chunks, which needs feature level 2. */
+  public boolean isReusable() {
+    return body.getReusable();
+  }
+
+  /** Returns the index of the object with {@code hash}, or -1. */
+  int findObjectIndex(ByteString hash) {
+    Map<ByteString, Integer> indexes = objectIndexes;
+    if (indexes == null) {
+      indexes = new HashMap<>();
+      for (int index = 0; index < objects.size(); index++) {
+        indexes.put(objects.get(index).getHash(), index);
+      }
+      objectIndexes = indexes;
+    }
+    return indexes.getOrDefault(hash, -1);
+  }
+
+  /** Returns the indexes of the objects that {@code other} does not list. */
+  BitSet findObjectsOutside(Manifest other) {
+    BitSet indexes = new BitSet();
+    for (int index = 0; index < objects.size(); index++) {
+      indexes.set(index, other.findObjectIndex(objects.get(index).getHash()) < 0);
+    }
+    return indexes;
+  }
+
+  ManifestBody.Chunk getChunk(int index) {
+    return body.getChunks(index);
+  }
+
+  /** Returns the indexes of the header's objects. */
+  public BitSet listHeaderObjects() {
+    BitSet indexes = new BitSet();
+    indexes.set(0, chunkStarts[1]);
+    return indexes;
+  }
+
+  /** Returns whether {@code ciphertext} is the header chunk. */
+  public boolean hasHeader(ByteString ciphertext) {
+    return !ciphertext.isEmpty()
+        && describeChunk(StoredObjects.splitContent(ciphertext)).equals(getChunk(0));
   }
 
   public ByteString getId() {

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.snapshot;
 
-import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.error.LimitExceededException;
@@ -8,8 +7,8 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.objects.StoredObjects;
-import app.dunhollow.db.replication.proto.ManifestBody;
 import com.google.protobuf.ByteString;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,9 +19,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Encodes, encrypts and signs a snapshot of this device's tables on a background thread. */
+/**
+ * Encodes, encrypts and signs a snapshot of this device's tables on a background thread. It also
+ * reproduces the chunks of an offered snapshot that these tables yield.
+ */
 public final class SnapshotBuilder {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBuilder.class);
+
+  /** Up to this size, reading a whole snapshot or all rows once more costs little. */
+  private static final long SMALL_SNAPSHOT_BYTES = 256 * 1024;
+
+  /** Up to this size, a build first checks the stored objects that it may reuse. */
+  private static final long MAX_CHECKED_BASE_BYTES = 8 * 1024 * 1024;
 
   private final Machine machine;
   private final GroupId groupId;
@@ -34,10 +42,12 @@ public final class SnapshotBuilder {
   private final Predicate<StoredSnapshot> verifySnapshot;
   private boolean building;
   private volatile boolean closed;
-
-  /** {@code digestListener} receives the frontier and the table digests of each new snapshot. */
   private @Nullable String limitMessage;
 
+  /**
+   * {@code digestListener} receives the frontier and the table digests of each new snapshot that is
+   * small or reuses no chunk.
+   */
   public SnapshotBuilder(
       Machine machine,
       GroupId groupId,
@@ -66,48 +76,84 @@ public final class SnapshotBuilder {
     return building;
   }
 
-  /**
-   * Starts to build from {@code source}, which must hold exactly the commits up to {@code
-   * frontier}. For {@code replayedTips}, see {@link Manifest#hasReplayed}.
-   */
-  public void startBuild(
-      SnapshotSource source,
-      List<EntryId> frontier,
-      List<EntryId> replayedTips,
-      ByteString keyId,
-      SymmetricKey key) {
+  /** Starts to build from {@code source}, and closes it afterward. */
+  public void startBuild(SnapshotSource source, BuildOrder order) {
     building = true;
-    long slot = snapshots.createDraft();
-    ManifestBody.Builder body =
-        ManifestBody.newBuilder()
-            .setKeyId(keyId)
-            .addAllFrontier(EntryId.toMessages(frontier))
-            .addAllReplayedTips(EntryId.toMessages(replayedTips));
+    BaseSnapshot base = order.base() == null ? null : openBase(order.base());
+    long slot = snapshots.createDraft(base == null ? null : base.getManifest());
+    ManifestDraft draft =
+        new ManifestDraft(
+            machine,
+            groupId,
+            order,
+            base,
+            (index, pieces) ->
+                submitChunk(
+                    pieces,
+                    () -> {
+                      if (order.reusable()) {
+                        snapshots.storeSharedChunk(pieces);
+                      } else {
+                        snapshots.storeDraftChunk(slot, index, pieces);
+                      }
+                    }));
     Set<Long> coveredSlots = snapshots.listLogItemSlots();
-    Runnable build =
+    runInBackground(
+        source,
         () -> {
-          try (source) {
-            Manifest manifest = writeChunks(source, slot, key, body);
+          Manifest manifest;
+          try {
+            manifest = draft.writeSnapshot(source);
+          } catch (RuntimeException | Error e) {
+            groupExecutor.execute(() -> abortBuild(slot, e));
+            throw e;
+          }
+          groupExecutor.execute(() -> finishBuild(slot, manifest, order, coveredSlots));
+          if (!draft.hasReusedChunk() || manifest.getByteCount() <= SMALL_SNAPSHOT_BYTES) {
             Map<String, Long> digests = source.computeTableDigests();
             groupExecutor.execute(
                 () -> {
-                  limitMessage = null;
-                  finishBuild(slot, manifest, coveredSlots, digests);
+                  if (snapshots.findBySlot(slot) != null) {
+                    digestListener.accept(manifest.getFrontier(), digests);
+                  }
                 });
-          } catch (RuntimeException e) {
-            if (!closed) {
-              LOG.warn("Snapshot build failed: groupId={}", groupId, e);
-            }
-            groupExecutor.execute(
-                () -> {
-                  snapshots.deleteDraft(slot);
-                  limitMessage = e instanceof LimitExceededException ? e.getMessage() : null;
-                });
-          } finally {
-            groupExecutor.execute(() -> building = false);
           }
-        };
-    machine.environment().scheduler().executeInBackground(build);
+        });
+  }
+
+  /**
+   * Stores the missing chunks of {@code snapshot} that {@code source} yields, closes that, and then
+   * lets the download of the others begin. The snapshot's header must be stored.
+   */
+  public void startReproduction(
+      SnapshotSource source, StoredSnapshot snapshot, SnapshotCipher cipher) {
+    StoredObjects objects = snapshot.getObjects();
+    Manifest manifest = snapshot.getManifest();
+    BitSet stored = objects.listMissing();
+    stored.flip(0, objects.getObjectCount());
+    BaseSnapshot base =
+        new BaseSnapshot(
+            manifest,
+            cipher,
+            stored,
+            (chunkIndex, pieces) ->
+                submitChunk(
+                    pieces,
+                    () -> {
+                      for (int index = 0; index < pieces.size() && !objects.isDeleted(); index++) {
+                        objects.storeObject(
+                            manifest.getFirstObjectIndex(chunkIndex) + index, pieces.get(index));
+                      }
+                    }));
+    runInBackground(
+        source,
+        () -> {
+          try {
+            source.reproduceChunks(base);
+          } finally {
+            groupExecutor.execute(snapshot::endReproduction);
+          }
+        });
   }
 
   /** Ends a running build at its next chunk. */
@@ -116,35 +162,68 @@ public final class SnapshotBuilder {
     chunkQueue.close();
   }
 
-  private Manifest writeChunks(
-      SnapshotSource source, long slot, SymmetricKey key, ManifestBody.Builder body) {
-    body.addChunks(ManifestBody.Chunk.getDefaultInstance());
-    ByteString header =
-        source.writeChunks(
-            chunk -> body.addChunks(storeChunk(slot, body.getChunksCount(), key, chunk)));
-    body.setChunks(0, storeChunk(slot, 0, key, header));
-    return Manifest.sign(groupId, machine.identity(), body);
+  private void runInBackground(SnapshotSource source, Runnable task) {
+    machine
+        .environment()
+        .scheduler()
+        .executeInBackground(
+            () -> {
+              try (source) {
+                task.run();
+              } catch (RuntimeException e) {
+                if (!closed) {
+                  LOG.warn("Snapshot build failed: groupId={}", groupId, e);
+                }
+              }
+            });
   }
 
-  private void finishBuild(
-      long slot, Manifest manifest, Set<Long> coveredSlots, Map<String, Long> digests) {
-    StoredSnapshot snapshot = snapshots.finishDraft(slot, manifest);
-    // The snapshots that it replaces may be the last copies of their commits.
-    if (!coveredSlots.isEmpty() && !verifySnapshot.test(snapshot)) {
-      return;
-    }
-    snapshots.markComplete(snapshot, log);
-    snapshots.replaceLogItems(coveredSlots, snapshot);
-    digestListener.accept(manifest.getFrontier(), digests);
+  private BaseSnapshot openBase(BuildOrder.Base base) {
+    Manifest manifest = base.manifest();
+    return new BaseSnapshot(
+        manifest,
+        new SnapshotCipher(manifest, base.key(), base.header()),
+        snapshots.findReusableObjects(manifest, manifest.getByteCount() <= MAX_CHECKED_BASE_BYTES),
+        (index, pieces) -> submitChunk(pieces, () -> snapshots.storeSharedChunk(pieces)));
   }
 
-  private ManifestBody.Chunk storeChunk(long slot, int index, SymmetricKey key, ByteString chunk) {
+  private void submitChunk(List<ByteString> pieces, Runnable storeChunk) {
     if (closed) {
       throw new IllegalStateException("The group was closed");
     }
-    ByteString ciphertext = key.encrypt(chunk, groupId.bytes(), machine.environment().random());
-    List<ByteString> pieces = StoredObjects.splitContent(ciphertext);
-    chunkQueue.submitChunk(ciphertext.size(), () -> snapshots.storeDraftChunk(slot, index, pieces));
-    return Manifest.describeChunk(pieces);
+    chunkQueue.submitChunk(pieces.stream().mapToInt(ByteString::size).sum(), storeChunk);
+  }
+
+  private void abortBuild(long slot, Throwable failure) {
+    building = false;
+    snapshots.abortDraft(slot);
+    limitMessage = failure instanceof LimitExceededException ? failure.getMessage() : null;
+  }
+
+  private void finishBuild(long slot, Manifest manifest, BuildOrder order, Set<Long> coveredSlots) {
+    building = false;
+    limitMessage = null;
+    StoredSnapshot snapshot = snapshots.finishDraft(slot, manifest);
+    BuildOrder.Base base = order.base();
+    if (base != null) {
+      snapshot.recordBase(base.manifest());
+    }
+    // The snapshots that it replaces may be the last copies of their commits.
+    boolean replacesLogItems = !coveredSlots.isEmpty() && freesEnoughSpace(manifest);
+    if (replacesLogItems && !verifySnapshot.test(snapshot)) {
+      // The fault can be in a reused chunk.
+      snapshots.markSuspected(base == null ? List.of() : List.of(base.manifest().getId()));
+      return;
+    }
+    snapshots.markComplete(snapshot, log);
+    if (replacesLogItems) {
+      snapshots.replaceLogItems(coveredSlots, snapshot);
+    }
+  }
+
+  /** Returns whether deleting the log's snapshots repays the verification of {@code manifest}. */
+  private boolean freesEnoughSpace(Manifest manifest) {
+    return manifest.getByteCount() <= SMALL_SNAPSHOT_BYTES
+        || 2 * snapshots.countLogItemBytesOutside(manifest) >= snapshots.countLogItemBytes();
   }
 }

@@ -4,6 +4,9 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.objects.StoredObjects;
+import app.dunhollow.db.replication.proto.ObjectReference;
+import app.dunhollow.db.replication.proto.SignedManifest;
 import app.dunhollow.db.replication.proto.SnapshotRecord;
 import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -11,13 +14,18 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,24 +39,48 @@ public final class SnapshotStore {
   private static final int MAX_RESUMABLE_COUNT = 2;
 
   private final RecordStore store;
+  private final boolean isHost;
+  private final SharedObjects sharedObjects;
   private final NavigableMap<Long, StoredSnapshot> snapshots = new TreeMap<>();
   private long lastSlot;
   private @Nullable StoredSnapshot current;
 
+  /** Loads the snapshots of a device, or of any machine only to read them. */
   public SnapshotStore(GroupId groupId, RecordStore store) {
+    this(groupId, store, /* isHost= */ false);
+  }
+
+  /**
+   * Loads the snapshots of any machine.
+   *
+   * @param isHost whether log items keep records of their own, which 42a1f311 can read
+   */
+  public SnapshotStore(GroupId groupId, RecordStore store, boolean isHost) {
     this.store = store;
+    this.isHost = isHost;
+    sharedObjects = new SharedObjects(store, snapshots.values());
+    boolean hasDraft = false;
     for (SnapshotRecord record :
-        store.readMessages(RecordType.MANIFEST, 0, Long.MAX_VALUE, SnapshotRecord.parser())) {
+        store.readMessages(
+            RecordType.MANIFEST, SharedObjects.SLOT + 1, Long.MAX_VALUE, SnapshotRecord.parser())) {
       lastSlot = record.getSlot();
-      if (record.hasManifest()) {
-        StoredSnapshot snapshot =
-            new StoredSnapshot(store, lastSlot, new Manifest(groupId, record.getManifest()));
-        snapshots.put(lastSlot, snapshot);
-        selectIfBetter(snapshot);
+      if (record.hasManifest() || record.hasSharedManifest()) {
+        selectIfBetter(
+            addSnapshot(
+                lastSlot, new Manifest(groupId, readManifest(record)), record.hasSharedManifest()));
       } else {
-        deleteDraft(lastSlot);
+        hasDraft = true;
+        abortDraft(lastSlot);
       }
     }
+    if (hasDraft) {
+      sharedObjects.deleteAllUnused();
+    }
+  }
+
+  /** Returns the manifest of {@code record}, however its objects are stored. */
+  public static SignedManifest readManifest(SnapshotRecord record) {
+    return record.hasSharedManifest() ? record.getSharedManifest() : record.getManifest();
   }
 
   /** Returns the complete snapshot with the greatest weight. */
@@ -90,6 +122,29 @@ public final class SnapshotStore {
     return snapshots.get(slot);
   }
 
+  /** Returns the snapshot that has the record {@code chunkKey}; of several, a log item first. */
+  public @Nullable StoredSnapshot findByChunkKey(ByteString chunkKey) {
+    ByteString hash = SharedObjects.readHash(chunkKey);
+    if (hash == null) {
+      return findBySlot(RecordType.readNumber(chunkKey));
+    }
+    return snapshots.values().stream()
+        .filter(snapshot -> snapshot.findSharedObject(hash) >= 0)
+        .max(
+            Comparator.comparing((StoredSnapshot snapshot) -> snapshot.getState().getInLog())
+                .thenComparing(snapshot -> snapshot.getState().getComplete())
+                .thenComparingLong(StoredSnapshot::getSlot))
+        .orElse(null);
+  }
+
+  /** Keeps the chunks of the snapshots that a device has found invalid out of later ones. */
+  public void markSuspected(List<ByteString> snapshotIds) {
+    snapshotIds.stream()
+        .map(this::findById)
+        .filter(Objects::nonNull)
+        .forEach(StoredSnapshot::markSuspected);
+  }
+
   public @Nullable StoredSnapshot findById(ByteString snapshotId) {
     return findSnapshot(snapshot -> snapshot.getManifest().getId().equals(snapshotId));
   }
@@ -125,26 +180,118 @@ public final class SnapshotStore {
         .sum();
   }
 
-  /** Returns the stored snapshot of a verified {@code manifest}, which starts with no chunks. */
-  public StoredSnapshot openSnapshot(Manifest manifest) {
+  /** Like {@link #countLogItemBytes}, for the objects that {@code manifest} does not list. */
+  long countLogItemBytesOutside(Manifest manifest) {
+    return snapshots.values().stream()
+        .filter(snapshot -> snapshot.getState().getInLog())
+        .mapToLong(
+            snapshot ->
+                snapshot
+                    .getObjects()
+                    .countBytes(snapshot.getManifest().findObjectsOutside(manifest)))
+        .sum();
+  }
+
+  /**
+   * Returns the stored snapshot of a verified {@code manifest}. It starts with the objects that
+   * other snapshots have.
+   *
+   * @param forLog whether it is to become a log item
+   */
+  public StoredSnapshot openSnapshot(Manifest manifest, boolean forLog) {
     StoredSnapshot existing = findById(manifest.getId());
-    return existing != null ? existing : saveManifest(++lastSlot, manifest);
+    if (existing != null) {
+      return existing;
+    }
+    List<StoredSnapshot> others = List.copyOf(snapshots.values());
+    StoredSnapshot snapshot =
+        saveManifest(++lastSlot, manifest, manifest.isReusable() && !(isHost && forLog));
+    if (manifest.isReusable()) {
+      others.forEach(other -> adoptObjects(snapshot, other));
+      StoredObjects objects = snapshot.getObjects();
+      snapshot.saveState(
+          snapshot.getState().toBuilder().setAddedBytes(objects.countBytes(objects.listMissing())));
+    }
+    return snapshot;
+  }
+
+  /**
+   * Gives {@code snapshot} the objects that {@code source} has, by a copy unless both share them.
+   */
+  private void adoptObjects(StoredSnapshot snapshot, StoredSnapshot source) {
+    boolean needsCopy = !snapshot.isShared() || !source.isShared();
+    forEachCommonObject(
+        snapshot.getManifest(),
+        source,
+        (index, sourceIndex) -> {
+          if (!needsCopy) {
+            snapshot.getObjects().markStored(index);
+          } else if (!store.isReadable(snapshot.getObjects().getKey(index))
+              && store.isReadable(source.getObjects().getKey(sourceIndex))) {
+            snapshot.getObjects().storeObject(index, source.getObjects().readObject(sourceIndex));
+          }
+        });
+  }
+
+  /**
+   * Returns the objects of {@code manifest} that a build may take as they are: those of complete
+   * snapshots that no device has found invalid.
+   *
+   * @param checksRecords whether to read them, and omit the corrupt ones
+   */
+  BitSet findReusableObjects(Manifest manifest, boolean checksRecords) {
+    BitSet indexes = new BitSet();
+    for (StoredSnapshot source : snapshots.values()) {
+      if (source.isShared() && source.getState().getComplete() && !source.isSuspected()) {
+        forEachCommonObject(
+            manifest,
+            source,
+            (index, sourceIndex) -> {
+              if (!indexes.get(index)
+                  && (!checksRecords
+                      || store.isReadable(source.getObjects().getKey(sourceIndex)))) {
+                indexes.set(index);
+              }
+            });
+      }
+    }
+    return indexes;
+  }
+
+  /** Visits the indexes in {@code manifest} and in {@code source} of the objects that it has. */
+  private static void forEachCommonObject(
+      Manifest manifest, StoredSnapshot source, BiConsumer<Integer, Integer> visitor) {
+    if (!source.getManifest().isReusable()) {
+      return;
+    }
+    BitSet missing = source.getObjects().listMissing();
+    for (int index = 0; index < manifest.getObjects().size(); index++) {
+      ObjectReference object = manifest.getObjects().get(index);
+      int sourceIndex = source.getManifest().findObjectIndex(object.getHash());
+      if (sourceIndex >= 0
+          && !missing.get(sourceIndex)
+          && source.getManifest().getObjects().get(sourceIndex).equals(object)) {
+        visitor.accept(index, sourceIndex);
+      }
+    }
   }
 
   /** Records that {@code snapshot} has all its chunks and that {@code log} covers its frontier. */
   public void markComplete(StoredSnapshot snapshot, EntryLog log) {
+    recordCoverage(snapshot, log);
+    snapshot.saveState(snapshot.getState().toBuilder().setComplete(true).setPartlyInstalled(false));
+    selectIfBetter(snapshot);
+  }
+
+  /** Records how much of {@code log}, which covers its frontier, {@code snapshot} stands for. */
+  public void recordCoverage(StoredSnapshot snapshot, EntryLog log) {
     Coverage coverage = computeCoverage(snapshot, log);
     long prefixEnd = coverage.extendPrefix(0, log.getEnd());
     // A snapshot can omit an early commit, which must not make the whole log count as its tail.
     long coveredBytes =
         log.countAppendedCommitBytes(
             Math.max(prefixEnd, log.getEnd() - coverage.countUncoveredEntries(prefixEnd)));
-    snapshot.saveState(
-        snapshot.getState().toBuilder()
-            .setComplete(true)
-            .setPartlyInstalled(false)
-            .setCoveredCommitBytes(coveredBytes));
-    selectIfBetter(snapshot);
+    snapshot.saveState(snapshot.getState().toBuilder().setCoveredCommitBytes(coveredBytes));
   }
 
   /** Stops serving joins with the snapshots whose frontier the truncated {@code log} lacks. */
@@ -162,7 +309,7 @@ public final class SnapshotStore {
    */
   public void deleteDamaged() {
     for (RecordType type : List.of(RecordType.SNAPSHOT, RecordType.CHUNK)) {
-      long startSlot = 0;
+      long startSlot = SharedObjects.SLOT + 1;
       for (long slot : snapshots.keySet()) {
         store.deleteRange(type.createKey(startSlot), type.createKey(slot));
         startSlot = slot + 1;
@@ -174,6 +321,7 @@ public final class SnapshotStore {
         deleteSnapshot(snapshot);
       }
     }
+    sharedObjects.deleteAllUnused();
   }
 
   /** Deletes the snapshots that a truncation has left incomplete, except {@code logItems}. */
@@ -220,7 +368,12 @@ public final class SnapshotStore {
   /** Deletes a {@code snapshot} that is not a log item. */
   public void deleteSnapshot(StoredSnapshot snapshot) {
     snapshots.remove(snapshot.getSlot());
-    snapshot.getObjects().deleteObjects();
+    if (snapshot.isShared()) {
+      snapshot.getObjects().markDeleted();
+      sharedObjects.releaseObjects(snapshot.getManifest());
+    } else {
+      snapshot.getObjects().deleteObjects();
+    }
     deleteSlot(snapshot.getSlot());
     if (snapshot == current) {
       current = null;
@@ -281,7 +434,11 @@ public final class SnapshotStore {
   }
 
   /** Reserves a slot for a snapshot that this machine builds. A restart deletes it. */
-  long createDraft() {
+  long createDraft(@Nullable Manifest base) {
+
+    if (base != null) {
+      sharedObjects.retainForDraft(base);
+    }
     lastSlot++;
     store.putMessage(
         RecordType.MANIFEST.createKey(lastSlot),
@@ -295,24 +452,73 @@ public final class SnapshotStore {
     }
   }
 
-  StoredSnapshot finishDraft(long slot, Manifest manifest) {
-    store.putMessage(
-        RecordType.SNAPSHOT.createKey(slot),
-        SnapshotState.newBuilder().setStoredChunkCount(manifest.getChunkCount()).build());
-    return saveManifest(slot, manifest);
+  void storeSharedChunk(List<ByteString> pieces) {
+    pieces.forEach(sharedObjects::storeForDraft);
   }
 
-  void deleteDraft(long slot) {
+  StoredSnapshot finishDraft(long slot, Manifest manifest) {
+    SnapshotState.Builder state =
+        SnapshotState.newBuilder().setStoredChunkCount(manifest.getChunkCount());
+    if (manifest.isReusable()) {
+      BitSet reused = findReusableObjects(manifest, /* checksRecords= */ false);
+      state.setAddedBytes(
+          manifest.getByteCount()
+              - reused.stream()
+                  .mapToLong(index -> manifest.getObjects().get(index).getByteCount())
+                  .sum());
+    }
+    store.putMessage(RecordType.SNAPSHOT.createKey(slot), state.build());
+    StoredSnapshot snapshot = saveManifest(slot, manifest, manifest.isReusable());
+    sharedObjects.releaseDraft();
+    return snapshot;
+  }
+
+  void abortDraft(long slot) {
+    sharedObjects.releaseDraft();
     store.deleteRange(RecordType.CHUNK.createKey(slot), RecordType.CHUNK.createKey(slot + 1));
     deleteSlot(slot);
   }
 
-  private StoredSnapshot saveManifest(long slot, Manifest manifest) {
-    store.putMessage(
-        RecordType.MANIFEST.createKey(slot),
-        SnapshotRecord.newBuilder().setSlot(slot).setManifest(manifest.toMessage()).build());
-    StoredSnapshot snapshot = new StoredSnapshot(store, slot, manifest);
+  private StoredSnapshot saveManifest(long slot, Manifest manifest, boolean shared) {
+    saveRecord(slot, manifest, shared);
+    return addSnapshot(slot, manifest, shared);
+  }
+
+  private void saveRecord(long slot, Manifest manifest, boolean shared) {
+    SnapshotRecord.Builder record = SnapshotRecord.newBuilder().setSlot(slot);
+    if (shared && isHost) {
+      sharedObjects.reserveSlot();
+    }
+    if (shared) {
+      record.setSharedManifest(manifest.toMessage());
+    } else {
+      record.setManifest(manifest.toMessage());
+    }
+    store.putMessage(RecordType.MANIFEST.createKey(slot), record.build());
+  }
+
+  private StoredSnapshot addSnapshot(long slot, Manifest manifest, boolean shared) {
+    StoredSnapshot snapshot = new StoredSnapshot(store, slot, manifest, shared);
     snapshots.put(slot, snapshot);
+    if (shared) {
+      snapshot
+          .getObjects()
+          .setStoreListener(
+              hash -> {
+                if (snapshot.isShared()) {
+                  sharedObjects.recordStored(hash);
+                }
+              });
+    }
+    if (shared && isHost) {
+      // It can be the last copy of its commits, so it must survive a return to 42a1f311.
+      snapshot.setLogItemListener(
+          () -> {
+            snapshot.unshareObjects();
+            saveRecord(slot, manifest, /* shared= */ false);
+            sharedObjects.releaseObjects(manifest);
+          });
+    }
     return snapshot;
   }
 
@@ -341,5 +547,10 @@ public final class SnapshotStore {
       }
     }
     return null;
+  }
+
+  /** Returns a view of all snapshots, also of partial ones. */
+  public Collection<StoredSnapshot> getAll() {
+    return Collections.unmodifiableCollection(snapshots.values());
   }
 }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.snapshot;
 
+import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.SnapshotState;
@@ -7,9 +8,12 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A whole or partly received snapshot on this machine's disk. */
 public final class StoredSnapshot {
@@ -22,22 +26,41 @@ public final class StoredSnapshot {
   private SnapshotState state;
   private final StoredObjects objects;
 
-  StoredSnapshot(RecordStore store, long slot, Manifest manifest) {
+  /** Whether the objects are {@link SharedObjects}, instead of records of this slot. */
+  private boolean shared;
+
+  private Runnable logItemListener = () -> {};
+  private boolean suspected;
+  private ByteString baseId = ByteString.EMPTY;
+  private BitSet objectsOutsideBase = new BitSet();
+
+  /** The content key, while a download waits for the start of a reproduction. */
+  private @Nullable SymmetricKey reproductionKey;
+
+  private boolean reproductionRequested;
+
+  StoredSnapshot(RecordStore store, long slot, Manifest manifest, boolean shared) {
     this.store = store;
     this.slot = slot;
     this.manifest = manifest;
+    this.shared = shared;
     state = store.getMessageOrEmpty(RecordType.SNAPSHOT.createKey(slot), SnapshotState.parser());
     objects =
         new StoredObjects(
             store,
             manifest.getSetId(),
             manifest.getObjects(),
-            index -> {
-              int chunkIndex = manifest.findChunkIndex(index);
-              return createKey(slot, chunkIndex, index - manifest.getFirstObjectIndex(chunkIndex));
-            },
+            index ->
+                this.shared
+                    ? SharedObjects.createKey(manifest.getObjects().get(index).getHash())
+                    : createSlotKey(index),
             manifest.getFirstObjectIndex(
                 Math.min(state.getStoredChunkCount(), manifest.getChunkCount())));
+  }
+
+  private ByteString createSlotKey(int objectIndex) {
+    int chunkIndex = manifest.findChunkIndex(objectIndex);
+    return createKey(slot, chunkIndex, objectIndex - manifest.getFirstObjectIndex(chunkIndex));
   }
 
   /** Returns the record key of the object at {@code pieceIndex} of a chunk. */
@@ -84,6 +107,22 @@ public final class StoredSnapshot {
             .collect(Collectors.toList()));
   }
 
+  /**
+   * Reads the header, and returns the means to decrypt all chunks under the content {@code key}.
+   */
+  public SnapshotCipher openCipher(SymmetricKey key) {
+    return new SnapshotCipher(manifest, key, readChunk(0));
+  }
+
+  /** Reads and decrypts the chunks one at a time, header first. */
+  public Iterator<ByteString> readPlaintext(SymmetricKey key) {
+    SnapshotCipher cipher = openCipher(key);
+    return IntStream.range(0, manifest.getChunkCount())
+        .mapToObj(
+            index -> index == 0 ? cipher.getHeader() : cipher.decryptChunk(index, readChunk(index)))
+        .iterator();
+  }
+
   /** Reads every chunk, so that a corrupt one is found before any row is installed. */
   public void verifyChunks() {
     IntStream.range(0, manifest.getChunkCount()).forEach(this::readChunk);
@@ -121,6 +160,9 @@ public final class StoredSnapshot {
             .setStoredChunkCount(Math.max(state.getStoredChunkCount(), getStoredChunkCount()))
             .build();
     store.putMessage(RecordType.SNAPSHOT.createKey(slot), state);
+    if (state.getInLog() && shared) {
+      logItemListener.run();
+    }
   }
 
   /** Records whether {@code joiner} may resume a transfer of this snapshot. */
@@ -149,5 +191,74 @@ public final class StoredSnapshot {
 
   public boolean isInTransfer() {
     return objects.isRetained();
+  }
+
+  /** Returns whether a device has reported it as invalid since this group was loaded. */
+  public boolean isSuspected() {
+    return suspected;
+  }
+
+  /** Returns the objects that a peer lacks if it has the snapshot {@code id}, as far as known. */
+  public BitSet listObjectsOutside(ByteString id) {
+    return !id.isEmpty() && id.equals(baseId) ? (BitSet) objectsOutsideBase.clone() : new BitSet();
+  }
+
+  /**
+   * Holds back the download of all but the header, until this device has reproduced the chunks that
+   * its own rows yield. Only the first call has an effect.
+   */
+  public void requestReproduction(SymmetricKey key) {
+    if (!reproductionRequested) {
+      reproductionRequested = true;
+      reproductionKey = key;
+      objects.limitRequests(manifest.getFirstObjectIndex(1));
+    }
+  }
+
+  /** Returns the key of {@link #requestReproduction} once, when the header is stored; else null. */
+  public @Nullable SymmetricKey takeReproductionKey() {
+    SymmetricKey key = reproductionKey;
+    if (key == null || getStoredChunkCount() == 0) {
+      return null;
+    }
+    reproductionKey = null;
+    return key;
+  }
+
+  public void endReproduction() {
+    objects.limitRequests(Integer.MAX_VALUE);
+  }
+
+  void markSuspected() {
+    suspected = true;
+  }
+
+  void recordBase(Manifest base) {
+    baseId = base.getId();
+    objectsOutsideBase = manifest.findObjectsOutside(base);
+  }
+
+  boolean isShared() {
+    return shared;
+  }
+
+  /** Returns the index of the shared object with {@code hash}, or -1. */
+  int findSharedObject(ByteString hash) {
+    return shared ? manifest.findObjectIndex(hash) : -1;
+  }
+
+  /** {@code listener} runs when a snapshot with shared objects becomes a log item. */
+  void setLogItemListener(Runnable listener) {
+    logItemListener = listener;
+  }
+
+  /** Copies the intact shared objects to records of this slot. */
+  void unshareObjects() {
+    for (int index = 0; index < objects.getObjectCount(); index++) {
+      if (store.isReadable(objects.getKey(index))) {
+        store.putBytes(createSlotKey(index), objects.readObject(index));
+      }
+    }
+    shared = false;
   }
 }

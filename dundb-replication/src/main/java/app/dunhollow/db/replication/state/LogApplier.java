@@ -104,8 +104,7 @@ public final class LogApplier {
     self = machine.identity().getId();
     isOwnAuthor = machine::hasKey;
     machine.listIdentities().forEach(identity -> ownKeys.add(identity.getId()));
-    snapshotApplier =
-        new SnapshotApplier(snapshots, tables, machine.environment().scheduler(), this::decrypt);
+    snapshotApplier = new SnapshotApplier(snapshots, tables, machine.environment().scheduler());
     this.log = log;
     this.store = store;
     this.snapshots = snapshots;
@@ -155,6 +154,11 @@ public final class LogApplier {
         && !hasUnknownControlRecord
         && !isSuspended()
         && !gate.isRebuilding();
+  }
+
+  /** Returns a view of the tables, whatever items they hold, or null. */
+  public @Nullable SnapshotSource openAnySnapshot() {
+    return tables.openSnapshot();
   }
 
   public SnapshotApplier getSnapshotApplier() {
@@ -545,12 +549,6 @@ public final class LogApplier {
 
   private ByteString decryptCommit(SymmetricKey key, Entry commit) {
     ByteString plaintext = parts.decryptPayload(commit, key);
-    return plaintext == null ? ByteString.EMPTY : plaintext;
-  }
-
-  /** A signed but undecryptable payload becomes an empty one, which the tables report. */
-  private ByteString decrypt(SymmetricKey key, ByteString ciphertext) {
-    ByteString plaintext = key.decrypt(ciphertext, groupId.bytes());
     return plaintext == null ? ByteString.EMPTY : plaintext;
   }
 }

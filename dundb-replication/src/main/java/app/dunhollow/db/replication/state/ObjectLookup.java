@@ -39,7 +39,7 @@ public final class ObjectLookup {
     }
     StoredObjects objects =
         RecordType.CHUNK.matchesKey(key)
-            ? getObjects(state.getSnapshots().findBySlot(RecordType.readNumber(key)))
+            ? getObjects(state.getSnapshots().findByChunkKey(key))
             : findParts(state, findLogPosition(state, key));
     return objects == null || objects.verifyObjects() ? null : objects;
   }

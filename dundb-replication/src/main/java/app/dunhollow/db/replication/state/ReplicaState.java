@@ -86,7 +86,7 @@ public final class ReplicaState {
     deletion = new DeletionProgress(store);
     rollbacks = new RollbackDetector(machine, gate);
     log = new EntryLog(store);
-    snapshots = new SnapshotStore(groupId, store);
+    snapshots = new SnapshotStore(groupId, store, tables == null);
     parts = new CommitParts(groupId, store);
     applier =
         tables == null

@@ -6,12 +6,11 @@ import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.snapshot.ChunkPipeline;
+import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
-import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,22 +26,16 @@ public final class SnapshotApplier {
   private final SnapshotStore snapshots;
   private final ReplicatedState tables;
   private final Scheduler scheduler;
-  private final BiFunction<SymmetricKey, ByteString, ByteString> decrypt;
 
   /** The pipeline of the partly installed snapshot. */
   private @Nullable ChunkPipeline earlyPipeline;
 
   private @Nullable StoredSnapshot verifiedSnapshot;
 
-  SnapshotApplier(
-      SnapshotStore snapshots,
-      ReplicatedState tables,
-      Scheduler scheduler,
-      BiFunction<SymmetricKey, ByteString, ByteString> decrypt) {
+  SnapshotApplier(SnapshotStore snapshots, ReplicatedState tables, Scheduler scheduler) {
     this.snapshots = snapshots;
     this.tables = tables;
     this.scheduler = scheduler;
-    this.decrypt = decrypt;
   }
 
   /**
@@ -73,7 +66,7 @@ public final class SnapshotApplier {
 
   boolean hasUnknownFormat(StoredSnapshot snapshot, SymmetricKey key) {
     try {
-      return tables.hasUnknownSnapshotFormat(decrypt.apply(key, snapshot.readChunk(0)));
+      return tables.hasUnknownSnapshotFormat(snapshot.openCipher(key).getHeader());
     } catch (CorruptRecordException e) {
       discardEarlyInstall();
       throw e;
@@ -86,11 +79,7 @@ public final class SnapshotApplier {
       boolean valid =
           snapshot.getState().getPartlyInstalled()
               ? finishEarlyInstall(snapshot, key)
-              : tables.isValidSnapshot(
-                  IntStream.range(0, snapshot.getManifest().getChunkCount())
-                      .mapToObj(index -> decrypt.apply(key, snapshot.readChunk(index)))
-                      .iterator(),
-                  countCommits(snapshot));
+              : tables.isValidSnapshot(snapshot.readPlaintext(key), countCommits(snapshot));
       verifiedSnapshot = valid ? snapshot : null;
     }
     return snapshot == verifiedSnapshot;
@@ -142,9 +131,9 @@ public final class SnapshotApplier {
   }
 
   private ChunkPipeline createPipeline(StoredSnapshot snapshot, SymmetricKey key) {
-    SnapshotInstaller installer =
-        tables.beginSnapshot(decrypt.apply(key, snapshot.readChunk(0)), countCommits(snapshot));
-    return new ChunkPipeline(snapshot, installer, chunk -> decrypt.apply(key, chunk), scheduler);
+    SnapshotCipher cipher = snapshot.openCipher(key);
+    SnapshotInstaller installer = tables.beginSnapshot(cipher.getHeader(), countCommits(snapshot));
+    return new ChunkPipeline(snapshot, installer, cipher, scheduler);
   }
 
   private static BigInteger countCommits(StoredSnapshot snapshot) {

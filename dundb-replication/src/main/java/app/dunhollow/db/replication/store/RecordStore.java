@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -139,12 +140,19 @@ public final class RecordStore {
 
   /** Deletes the records from {@code startKey}, inclusive, to {@code endKey}, exclusive. */
   public void deleteRange(ByteString startKey, ByteString endKey) {
-    changes.subMap(startKey, endKey).clear();
+    deleteMatching(startKey, endKey, key -> true);
+  }
+
+  /** Like {@link #deleteRange}, for the keys that match {@code filter}. */
+  public void deleteMatching(ByteString startKey, ByteString endKey, Predicate<ByteString> filter) {
+    changes.subMap(startKey, endKey).keySet().removeIf(filter);
     store.scan(
         startKey,
         endKey,
         (key, stored) -> {
-          deleteRecord(key);
+          if (filter.test(key)) {
+            deleteRecord(key);
+          }
           return true;
         });
   }

@@ -20,7 +20,10 @@ public enum RecordType {
   INDEX('I'),
   /** On a device: the only {@code InvitationDonorsRecord}. */
   INVITATION_DONORS('J'),
-  /** Snapshot slot, chunk index and, from 1 on, the number of a continuation to ciphertext. */
+  /**
+   * Snapshot slot, chunk index and, from 1 on, the number of a continuation to ciphertext; or slot
+   * 0 and the hash of a shared object.
+   */
   CHUNK('K'),
   /** Entry hash and part index to ciphertext. */
   COMMIT_PART('L'),

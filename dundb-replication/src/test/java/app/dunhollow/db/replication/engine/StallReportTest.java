@@ -8,7 +8,6 @@ import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Requests;
@@ -62,7 +61,7 @@ class StallReportTest {
     Invitation invitation = group.founder.createInvitation();
     group.waitUntilQuiet();
     group.founder.powerOff();
-    group.hosts.get(0).disk.corruptRecord(RecordType.CHUNK.createKey(1, 5));
+    group.hosts.get(0).disk.corruptRecord(group.hosts.get(0).disk.findChunkKey(1, 5));
 
     assertReport(group, group.startJoin(invitation), "JOIN_STALLED", "corrupt");
   }

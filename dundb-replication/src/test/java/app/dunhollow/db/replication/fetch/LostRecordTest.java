@@ -84,7 +84,7 @@ class LostRecordTest {
     assertThat(holder.disk.installedSnapshotCount).isOne();
     group.founder.powerOff();
 
-    restartWithCorruptRecord(holder, RecordType.CHUNK.createKey(1, 3));
+    restartWithCorruptRecord(holder, holder.disk.findChunkKey(1, 3));
     offline.start();
 
     group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(holder, offline));
@@ -215,7 +215,7 @@ class LostRecordTest {
     group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, members.get(0)));
     members.get(0).powerOff();
 
-    group.founder.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
+    group.founder.disk.corruptRecord(group.founder.disk.findChunkKey(1, 1));
     members.get(1).start();
 
     group.assertConvergence(RECOVERY_TIMEOUT_MILLIS, List.of(group.founder, members.get(1)));
@@ -299,7 +299,7 @@ class LostRecordTest {
     group.founder.powerOff();
     group.getLink(holder, receiver).getBottleneck().setBytesPerSecond(100_000);
     receiver.start();
-    ByteString key = RecordType.CHUNK.createKey(1, 3);
+    ByteString key = holder.disk.findChunkKey(1, 3);
     group.assertWithin(RECOVERY_TIMEOUT_MILLIS, () -> receiver.disk.get(key) != null);
 
     receiver.disk.corruptRecord(key);

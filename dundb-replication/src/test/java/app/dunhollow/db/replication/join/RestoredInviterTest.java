@@ -6,7 +6,6 @@ import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.store.RecordType;
 import org.junit.jupiter.api.Test;
 
 /** The inviter returns to a backup from before a join, and the joiner's snapshot is corrupt. */
@@ -43,7 +42,7 @@ class RestoredInviterTest {
     founder.writeRow(TestDisk.DELETE_PREFIX + "deleted");
     TestMachine member = group.addMember(founder, role);
     member.powerOff();
-    member.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
+    member.disk.corruptRecord(member.disk.findChunkKey(1, 1));
     founder.restartWith(backup);
     return member;
   }

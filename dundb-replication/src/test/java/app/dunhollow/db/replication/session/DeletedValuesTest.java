@@ -506,7 +506,7 @@ class DeletedValuesTest {
     joiner.replica.flush();
     joiner.powerOff();
 
-    joiner.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
+    joiner.disk.corruptRecord(joiner.disk.findChunkKey(1, 1));
     joiner.disk.clear();
     new TableReplayer(machine, group.groupId, joiner.disk, joiner.disk).rebuildTables(true);
 

@@ -6,7 +6,6 @@ import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.store.RecordType;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,7 +25,7 @@ class TruncatedReaderTest {
     group.founder.writeRow(TestDisk.DELETE_PREFIX + "secret");
     TestMachine reader = group.addMember(group.founder, Role.READER);
     reader.powerOff();
-    reader.disk.corruptRecord(RecordType.CHUNK.createKey(1, 1));
+    reader.disk.corruptRecord(reader.disk.findChunkKey(1, 1));
     group.partition(List.of(reader), List.of(group.founder));
     group.founder.powerOff();
     // The reader fails to send its snapshot to the host, and truncates its log.

@@ -255,7 +255,7 @@ class LogRecoveryTest {
     group.waitUntilQuiet();
     TestMachine host = group.hosts.get(0);
     TestDisk corruptDisk = host.disk.copy();
-    corruptDisk.corruptRecord(RecordType.CHUNK.createKey(1, 7));
+    corruptDisk.corruptRecord(corruptDisk.findChunkKey(1, 7));
     corruptDisk.corruptRecord(RecordType.LOG.createKey(34));
     // The last item, and the second copy of the invitation's record.
     corruptDisk.corruptRecord(RecordType.LOG.createKey(35));

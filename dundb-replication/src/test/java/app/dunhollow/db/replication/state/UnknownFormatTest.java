@@ -146,7 +146,7 @@ class UnknownFormatTest {
     group.getLink(group.founder, joiner).stallAfterBytes(200_000);
     group.scheduler.advanceTime(2_000);
 
-    CorruptRecords.restartWithCorruptRecord(joiner, RecordType.CHUNK.createKey(1, 0));
+    CorruptRecords.restartWithCorruptRecord(joiner, joiner.disk.findChunkKey(1, 0));
     upgradeDevice(joiner);
     group.network.healAllLinks();
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import com.google.protobuf.ByteString;
 import java.lang.reflect.InvocationTargetException;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes the production tables of one device act like those of an earlier or a faulty release. */
 final class DeviceRelease {
   private static final int UNKNOWN_FORMAT = 127;
+  private static final List<Integer> TINY_CHUNK_VALUE_BYTES = List.of(100, 500, 2_000);
 
   /** The writes whose successors this device showed before it could read their format. */
   final Set<Write> overtakenWrites = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -79,11 +82,22 @@ final class DeviceRelease {
       default -> {}
     }
     try {
-      Object result = method.invoke(tables, arguments);
+      Object result =
+          method.getName().equals("openSnapshot") && tables instanceof GroupDatabase database
+              ? database.openSnapshot(selectChunkValueBytes())
+              : method.invoke(tables, arguments);
       return result instanceof SnapshotSource source ? wrapSnapshot(source) : result;
     } catch (InvocationTargetException e) {
       throw requireNonNull(e.getCause());
     }
+  }
+
+  private int selectChunkValueBytes() {
+    return device
+        .world
+        .findChoices(Feature.TINY_CHUNKS)
+        .map(choices -> choices.pickOne(TINY_CHUNK_VALUE_BYTES))
+        .orElse(SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES);
   }
 
   private ByteString convertPayload(ByteString payload) {

@@ -2,6 +2,8 @@ package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.SnapshotBase;
+import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.tables.row.Compression;
@@ -14,21 +16,35 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
-/** Encodes {@code source} without its rows, or with a wrong digest for one table. */
+/** Encodes {@code source} without its rows, or with a wrong digest for one table or chunk. */
 record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevice device)
     implements SnapshotSource {
   private static final int MAX_HEADER_BYTES = 1024 * 1024;
 
   @Override
   public ByteString writeChunks(Consumer<ByteString> sink) {
+    return invalidate(() -> source.writeChunks(sink), () -> source.writeChunks(chunk -> {}));
+  }
+
+  @Override
+  public ByteString writeReusableChunks(SnapshotDraft draft) {
+    return invalidate(
+        () -> source.writeReusableChunks(draft),
+        () -> source.writeReusableChunks(new EmptyDraft(draft)));
+  }
+
+  @Override
+  public void reproduceChunks(SnapshotBase base) {
+    source.reproduceChunks(base);
+  }
+
+  private ByteString invalidate(Supplier<ByteString> writeAll, Supplier<ByteString> writeHeader) {
     device.world.trace.logEvent(device + " builds an invalid snapshot");
     device.world.trace.countState(RareState.INVALID_SNAPSHOT_BUILT);
     device.world.invalidSnapshotAuthors.add(device.getId());
-    ByteString header =
-        random.nextBoolean()
-            ? source.writeChunks(chunk -> {})
-            : changeDigest(source.writeChunks(sink));
+    ByteString header = random.nextBoolean() ? writeHeader.get() : changeDigest(writeAll.get());
     device.release.ownInvalidHeaders.add(header);
     return header;
   }
@@ -56,11 +72,34 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
     byte[] bodyBytes = Compression.decompressBytes(header.getCompressedBody(), MAX_HEADER_BYTES);
     HeaderBody.Builder body =
         RefusedInputException.parseInput(HeaderBody.parser(), Bytes.wrap(bodyBytes)).toBuilder();
-    int index = random.nextInt(body.getTablesCount());
-    body.setTables(index, body.getTables(index).toBuilder().setDigest(random.nextLong()));
+    if (body.getChunkDigestsCount() > 0) {
+      body.setChunkDigests(random.nextInt(body.getChunkDigestsCount()), random.nextLong());
+    } else {
+      int index = random.nextInt(body.getTablesCount());
+      body.setTables(index, body.getTables(index).toBuilder().setDigest(random.nextLong()));
+    }
     return header.toBuilder()
         .setCompressedBody(Compression.compressBytes(body.build().toByteArray()))
         .build()
         .toByteString();
+  }
+
+  /** Discards every chunk. */
+  private record EmptyDraft(SnapshotDraft draft) implements SnapshotDraft {
+    @Override
+    public SnapshotBase getBase() {
+      return draft.getBase();
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return draft.isUrgent();
+    }
+
+    @Override
+    public void reuseChunk(int baseIndex) {}
+
+    @Override
+    public void addChunk(ByteString chunk) {}
   }
 }

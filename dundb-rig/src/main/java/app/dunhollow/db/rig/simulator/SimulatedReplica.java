@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.proto.SignedEntry;
 import app.dunhollow.db.replication.proto.SnapshotRecord;
 import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -100,7 +101,7 @@ abstract class SimulatedReplica {
     for (SnapshotRecord record : readRecords(RecordType.MANIFEST, SnapshotRecord.parser())) {
       ByteString stateKey = RecordType.SNAPSHOT.createKey(record.getSlot());
       if (store.getMessageOrEmpty(stateKey, SnapshotState.parser()).getComplete()) {
-        Manifest manifest = new Manifest(group.getId(), record.getManifest());
+        Manifest manifest = new Manifest(group.getId(), SnapshotStore.readManifest(record));
         if (!group.world.invalidSnapshotAuthors.contains(manifest.getAuthor())) {
           writes.add(
               group.ledger.findWritesWithAncestors(
