@@ -83,6 +83,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [What a host spends its CPU on](fleet-capacity.md)
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Repair and rebalancing without a master](fleet-repair.md)
+- [Zones](zones.md)
 - [A host's CPU time over UDP](host-cpu.md)
 - [Host storage engine: RocksDB, not SQLite shards](host-storage-engine.md)
 

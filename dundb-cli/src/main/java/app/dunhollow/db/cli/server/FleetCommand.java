@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       FleetSubcommand.Add.class,
       FleetSubcommand.Drain.class,
       FleetSubcommand.Replace.class,
+      FleetSubcommand.SetZones.class,
       FleetSubcommand.Status.class,
     })
 public final class FleetCommand {}

@@ -39,6 +39,14 @@ final class FleetInitCommand implements Callable<Integer> {
       description = "The address at which devices reach each host.")
   private List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "ZONE",
+      description =
+          "The zone of each host, in the order of --hosts. A group gets its three copies in three zones.")
+  private List<String> zones = new ArrayList<>();
+
   @Option(names = "--relays", split = ",", paramLabel = "ADDR", description = "The fleet's relays.")
   private List<String> relays = new ArrayList<>();
 
@@ -53,6 +61,7 @@ final class FleetInitCommand implements Callable<Integer> {
     new FleetDirectory(requireNonNull(directory))
         .createFleet(
             hosts.stream().map(Address::parse).toList(),
+            zones,
             relays.stream().map(Address::parse).toList(),
             quotaBytes,
             new SecureRandom());

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,7 +29,7 @@ import picocli.CommandLine.Spec;
 
 /** A command on an existing fleet, which ends by sending the host list to every host. */
 abstract class FleetSubcommand implements Callable<Integer> {
-  private static final String ROW_FORMAT = "%-10s %-28s %-12s %5s %8s %8s %6s%n";
+  private static final String ROW_FORMAT = "%-10s %-28s %-12s %5s %8s %8s %6s %s%n";
 
   @Spec private @Nullable CommandSpec spec;
 
@@ -52,13 +54,19 @@ abstract class FleetSubcommand implements Callable<Integer> {
     FleetDirectory fleet = new FleetDirectory(requireNonNull(directory));
     PrintWriter output = requireNonNull(spec).commandLine().getOut();
     editFleet(fleet, output);
-    FleetStatus status = FleetStatus.publishAndQuery(fleet, proxy.getUri());
-    output.printf(ROW_FORMAT, "HOST", "ADDRESS", "STATE", "LIST", "GROUPS", "PENDING", "LEVEL");
+    FleetStatus status = queryStatus(fleet);
+    output.printf(
+        ROW_FORMAT, "HOST", "ADDRESS", "STATE", "LIST", "GROUPS", "PENDING", "LEVEL", "ZONE");
     status.entries().forEach(entry -> printEntry(entry, output));
     output.println(
         "Host list version "
             + status.hostList().getVersion()
             + (status.isSettled() ? ", settled" : ", not settled"));
+    if (status.hostList().hasZones() && status.countMisplacedCopies() > 0) {
+      output.printf(
+          "%d copies have yet to move, and may share a zone with another copy of their group.%n",
+          status.countMisplacedCopies());
+    }
     for (FleetHost host : status.missingHosts()) {
       output.printf(
           "The former sole host at %s is unreachable, and may still have its groups. Start it or, if it is gone for good, create the file %s.%n",
@@ -73,6 +81,10 @@ abstract class FleetSubcommand implements Callable<Integer> {
     return getExitCode(status);
   }
 
+  final FleetStatus queryStatus(FleetDirectory fleet) {
+    return FleetStatus.publishAndQuery(fleet, proxy.getUri());
+  }
+
   static void printStartCommand(FleetDirectory fleet, Path keyFile, PrintWriter output) {
     output.printf(
         "Start the new host with: dundb host --fleet %s --key %s --data-dir DIR%n",
@@ -82,10 +94,11 @@ abstract class FleetSubcommand implements Callable<Integer> {
   private static void printEntry(FleetStatus.Entry entry, PrintWriter output) {
     String stableId = entry.host().stableId();
     String address = entry.host().endpoint().addresses().get(0).uri();
+    String zone = entry.host().zone().isEmpty() ? "-" : entry.host().zone();
     FleetResponse response = entry.response();
     if (response == null) {
       String state = entry.listed() ? "unreachable" : "retired";
-      output.printf(ROW_FORMAT, stableId, address, state, "-", "-", "-", "-");
+      output.printf(ROW_FORMAT, stableId, address, state, "-", "-", "-", "-", zone);
       return;
     }
     long groupCount = response.getStatus().getStoredGroupCount();
@@ -98,7 +111,8 @@ abstract class FleetSubcommand implements Callable<Integer> {
         response.getListVersion(),
         groupCount,
         response.getStatus().getPendingRepairCount(),
-        new FeatureSet(response.getStatus().getFeatures()).getAllowedLevel());
+        new FeatureSet(response.getStatus().getFeatures()).getAllowedLevel(),
+        zone);
   }
 
   /** {@code dundb fleet add}. */
@@ -107,9 +121,16 @@ abstract class FleetSubcommand implements Callable<Integer> {
     @Parameters(paramLabel = "ADDR", description = "The address at which devices reach the host.")
     private String address = "";
 
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description = "The host's zone, in a fleet with zones.")
+    private String zone = "";
+
     @Override
     void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException {
-      Path keyFile = new FleetEditor(fleet).addHost(Address.parse(address), new SecureRandom());
+      Path keyFile =
+          new FleetEditor(fleet).addHost(Address.parse(address), zone, new SecureRandom());
       printStartCommand(fleet, keyFile, output);
     }
   }
@@ -141,6 +162,23 @@ abstract class FleetSubcommand implements Callable<Integer> {
       Path keyFile =
           new FleetEditor(fleet).replaceHost(stableId, Address.parse(address), new SecureRandom());
       printStartCommand(fleet, keyFile, output);
+    }
+  }
+
+  /** {@code dundb fleet set-zones}. */
+  @Command(
+      name = "set-zones",
+      description = "Name the zones of hosts, so that each group has its copies in three zones.")
+  static final class SetZones extends FleetSubcommand {
+    @Parameters(
+        arity = "1..*",
+        paramLabel = "HOST=ZONE",
+        description = "A host's stable id and its zone. The first call names all hosts.")
+    private Map<String, String> zones = new LinkedHashMap<>();
+
+    @Override
+    void editFleet(FleetDirectory fleet, PrintWriter output) throws IOException {
+      new FleetEditor(fleet).setZones(zones, queryStatus(fleet));
     }
   }
 

@@ -16,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -45,9 +44,11 @@ public record FleetDirectory(Path path) {
   /** Returns the present hosts, followed by the former ones, latest first. */
   public List<FleetHost> listKnownHosts() {
     HostList current = FleetFiles.readHostList(getHostListFile());
-    Set<FleetHost> hosts = new LinkedHashSet<>(current.getHosts());
+    List<FleetHost> hosts = new ArrayList<>(current.getHosts());
     listArchivedLists().forEach(list -> hosts.addAll(list.getHosts()));
-    return List.copyOf(hosts);
+    // A host whose zone has changed is still one machine.
+    Set<Endpoint> endpoints = new HashSet<>();
+    return hosts.stream().filter(host -> endpoints.add(host.endpoint())).toList();
   }
 
   /** Returns whether {@code host} was the only host of a list, and has not been seen drained. */
@@ -100,16 +101,36 @@ public record FleetDirectory(Path path) {
     return path.resolve("history").resolve("fleet-v" + version + ".json");
   }
 
+  /** Creates a fleet without zones. */
+  public HostList createFleet(
+      List<Address> hostAddresses, List<Address> relays, long quotaBytes, Random random)
+      throws IOException {
+    return createFleet(hostAddresses, List.of(), relays, quotaBytes, random);
+  }
+
   /**
    * Writes the files of a new fleet, whose hosts have the stable ids {@code host-0}, {@code host-1}
    * and so on. Throws {@link InvalidRequestException}, and writes nothing, if one of them exists.
    *
+   * @param zones the zone of each host, or an empty list
    * @param quotaBytes how much each host stores at most for one group
    */
   public HostList createFleet(
-      List<Address> hostAddresses, List<Address> relays, long quotaBytes, Random random)
+      List<Address> hostAddresses,
+      List<String> zones,
+      List<Address> relays,
+      long quotaBytes,
+      Random random)
       throws IOException {
     checkAddresses(hostAddresses, relays);
+    if (!zones.isEmpty() && (zones.size() != hostAddresses.size() || zones.contains(""))) {
+      throw new InvalidRequestException(
+          "Zones are "
+              + zones
+              + ", expected a name for each of the "
+              + hostAddresses.size()
+              + " hosts");
+    }
     if (quotaBytes < 1) {
       throw new InvalidRequestException(
           "Group quota is " + quotaBytes + " bytes, expected at least 1");
@@ -122,9 +143,10 @@ public record FleetDirectory(Path path) {
       String stableId = "host-" + hosts.size();
       Identity key = Identity.generate(random);
       keysByFile.put(getHostKeyFile(stableId), key);
-      hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address))));
+      String zone = zones.isEmpty() ? "" : zones.get(hosts.size());
+      hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address)), zone));
     }
-    HostList hostList = HostList.create(operator, FIRST_LIST_VERSION, hosts, relays);
+    HostList hostList = signList(operator, FIRST_LIST_VERSION, hosts, relays);
     keysByFile.keySet().forEach(FleetDirectory::checkAbsent);
     checkAbsent(getHostListFile());
     checkAbsent(getCredentialFile());
@@ -137,6 +159,15 @@ public record FleetDirectory(Path path) {
         getCredentialFile(), FleetCredential.create(operator, hostList, quotaBytes, random));
     FleetFiles.writeHostList(getHostListFile(), hostList);
     return hostList;
+  }
+
+  static HostList signList(
+      Identity operator, long version, List<FleetHost> hosts, List<Address> relays) {
+    try {
+      return HostList.create(operator, version, hosts, relays);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidRequestException(String.valueOf(e.getMessage()), e);
+    }
   }
 
   static void checkAddresses(List<Address> hostAddresses, List<Address> relays) {

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 
@@ -38,8 +40,18 @@ public final class FleetEditor {
     }
   }
 
-  /** Adds a host under a stable id that no list or key file has, and returns its key file. */
-  public Path addHost(Address address, Random random) throws IOException {
+  /**
+   * Adds a host under a stable id that no list or key file has, and returns its key file.
+   *
+   * @param zone empty if, and only if, the fleet has no zones
+   */
+  public Path addHost(Address address, String zone, Random random) throws IOException {
+    if (zone.isEmpty() == current.hasZones()) {
+      throw new InvalidRequestException(
+          current.hasZones()
+              ? "The fleet has zones, so the host needs --zone"
+              : "The fleet has no zones; name those of its hosts with `fleet set-zones` first");
+    }
     Set<String> usedIds = new HashSet<>();
     directory.listKnownHosts().forEach(host -> usedIds.add(host.stableId()));
     // A restored directory can lack the lists that named a former host, and still have its key.
@@ -48,19 +60,19 @@ public final class FleetEditor {
     do {
       stableId = "host-" + number++;
     } while (usedIds.contains(stableId) || Files.exists(directory.getHostKeyFile(stableId)));
-    return addMachine(stableId, address, directory.getHostKeyFile(stableId), random);
+    return addMachine(stableId, address, zone, directory.getHostKeyFile(stableId), random);
   }
 
   /** Gives the groups of {@code stableId} to a new machine, and returns its key file. */
   public Path replaceHost(String stableId, Address address, Random random) throws IOException {
-    removeHost(stableId);
+    String zone = hosts.remove(findHost(stableId)).zone();
     Path keyFile = directory.getHostKeyFile(stableId + ".v" + (current.getVersion() + 1));
-    return addMachine(stableId, address, keyFile, random);
+    return addMachine(stableId, address, zone, keyFile, random);
   }
 
   /** Spreads the groups of {@code stableId} over the other hosts. */
   public void drainHost(String stableId) throws IOException {
-    removeHost(stableId);
+    hosts.remove(findHost(stableId));
     if (hosts.size() < HostList.HOSTS_PER_GROUP) {
       throw new InvalidRequestException(
           "Draining "
@@ -71,20 +83,47 @@ public final class FleetEditor {
               + HostList.HOSTS_PER_GROUP
               + "; add a host first, or use `fleet replace`");
     }
-    writeList(readCredential());
+    writeList(signList(), readCredential());
   }
 
-  private void removeHost(String stableId) {
-    if (!hosts.removeIf(host -> host.stableId().equals(stableId))) {
+  /**
+   * Sets the zones of the hosts with the stable ids in {@code zones}. The first call names all
+   * hosts.
+   *
+   * @param status the fleet's present state, because every running host must know zones
+   */
+  public void setZones(Map<String, String> zones, FleetStatus status) throws IOException {
+    zones.forEach(
+        (stableId, zone) -> {
+          int index = findHost(stableId);
+          if (zone.isEmpty()) {
+            throw new InvalidRequestException("The zone of " + stableId + " is empty");
+          }
+          hosts.set(index, new FleetHost(stableId, hosts.get(index).endpoint(), zone));
+        });
+    HostList next = signList();
+    List<String> outdatedHosts =
+        current.hasZones() ? List.of() : status.listHostsWithout(Feature.ZONES);
+    if (!outdatedHosts.isEmpty()) {
       throw new InvalidRequestException(
-          "Unknown host "
-              + stableId
-              + ", expected one of "
-              + hosts.stream().map(FleetHost::stableId).toList());
+          "Hosts "
+              + outdatedHosts
+              + " are unreachable, or of a release that knows no zones; start or upgrade them first");
     }
+    writeList(next, readCredential());
   }
 
-  private Path addMachine(String stableId, Address address, Path keyFile, Random random)
+  private int findHost(String stableId) {
+    List<String> stableIds = hosts.stream().map(FleetHost::stableId).toList();
+    if (!stableIds.contains(stableId)) {
+      throw new InvalidRequestException(
+          "Unknown host " + stableId + ", expected one of " + stableIds);
+    }
+    return stableIds.indexOf(stableId);
+  }
+
+  private Path addMachine(
+      String stableId, Address address, String zone, Path keyFile, Random random)
       throws IOException {
     List<Address> addresses = new ArrayList<>(List.of(address));
     hosts.forEach(host -> addresses.addAll(host.endpoint().addresses()));
@@ -92,9 +131,10 @@ public final class FleetEditor {
     FleetCredential credential = readCredential();
     // The file exists if an earlier replacement was interrupted.
     Identity key = Files.exists(keyFile) ? FleetFiles.readKey(keyFile) : Identity.generate(random);
-    hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address))));
+    hosts.add(new FleetHost(stableId, new Endpoint(key.getId(), List.of(address)), zone));
+    HostList next = signList();
     FleetFiles.writeKey(keyFile, key);
-    writeList(credential);
+    writeList(next, credential);
     return keyFile;
   }
 
@@ -102,8 +142,11 @@ public final class FleetEditor {
     return FleetFiles.readCredential(directory.getCredentialFile());
   }
 
-  private void writeList(FleetCredential credential) throws IOException {
-    HostList next = HostList.create(operator, current.getVersion() + 1, hosts, current.getRelays());
+  private HostList signList() {
+    return FleetDirectory.signList(operator, current.getVersion() + 1, hosts, current.getRelays());
+  }
+
+  private void writeList(HostList next, FleetCredential credential) throws IOException {
     directory.archiveList(credential.getHostList());
     directory.archiveList(current);
     FleetFiles.writeHostList(directory.getHostListFile(), next);

@@ -82,8 +82,10 @@ public final class FleetFiles {
         .put("host_list", Bytes.encodeText(hostList.toByteString()));
   }
 
+  /** Describes the list without its zones, which is what nodes of the previous release expect. */
   private static ObjectNode encodeCredential(FleetCredential credential) {
-    return describeHostList(CREDENTIAL_FORMAT, credential.getHostList())
+    return describeHostList(
+            CREDENTIAL_FORMAT, HostList.fromTrustedDocument(credential.getHostList().toDocument()))
         .put("credential", credential.encode());
   }
 
@@ -97,10 +99,12 @@ public final class FleetFiles {
             .put("version", hostList.getVersion());
     ObjectNode hosts = document.putObject("hosts");
     for (FleetHost host : hostList.getHosts()) {
-      hosts
-          .putObject(host.stableId())
-          .put("machine_id", host.endpoint().id().toString())
-          .set("addresses", encodeAddresses(host.endpoint().addresses()));
+      ObjectNode entry =
+          hosts.putObject(host.stableId()).put("machine_id", host.endpoint().id().toString());
+      entry.set("addresses", encodeAddresses(host.endpoint().addresses()));
+      if (hostList.hasZones()) {
+        entry.put("zone", host.zone());
+      }
     }
     return document.set("relays", encodeAddresses(hostList.getRelays()));
   }

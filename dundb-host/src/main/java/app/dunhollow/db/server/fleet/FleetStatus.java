@@ -4,6 +4,8 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.proto.FleetRequest;
@@ -93,6 +95,34 @@ public record FleetStatus(HostList hostList, List<Entry> entries, List<FleetHost
         .filter(list -> list.getOperator().equals(hostList.getOperator()))
         .max(Comparator.comparingLong(HostList::getVersion))
         .orElse(null);
+  }
+
+  /**
+   * Returns the running hosts that do not announce {@code feature}, and the unreachable listed
+   * ones.
+   */
+  List<String> listHostsWithout(Feature feature) {
+    return entries.stream()
+        .filter(
+            entry -> {
+              FleetResponse response = entry.response();
+              return response == null
+                  ? entry.listed()
+                  : !new FeatureSet(response.getStatus().getFeatures()).contains(feature);
+            })
+        .map(entry -> entry.host().stableId())
+        .toList();
+  }
+
+  /**
+   * Returns how many copies are on a host that no longer owns their group. Only such a copy can
+   * share its zone with another.
+   */
+  public long countMisplacedCopies() {
+    return entries.stream()
+        .map(Entry::response)
+        .mapToLong(response -> response == null ? 0 : response.getStatus().getMisplacedGroupCount())
+        .sum();
   }
 
   /** Returns whether every listed host is up to date, and no running host has work left. */

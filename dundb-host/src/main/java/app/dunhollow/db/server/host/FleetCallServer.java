@@ -158,6 +158,7 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
               .setInstance(context.policy().getEpoch().getId())
               .setStoredGroupCount(context.storage().getGroupCount())
               .setPendingRepairCount(maintenance.getPendingRepairCount())
+              .setMisplacedGroupCount(maintenance.repairQueue.getHandoverCount())
               .setFeatures(context.policy().getOwnFeatures().bits())
               .setUnderLoad(context.underLoad().getAsBoolean()));
     }

@@ -66,6 +66,7 @@ final class RepairQueue {
   /** The tasks whose copy was empty or was not stored. */
   private final Set<Task> sessionOnlyTasks = new HashSet<>();
 
+  private int handoverCount;
   private int sessionCount;
   private double sessionLimit = MIN_SESSION_LIMIT;
   private final BatchWindow batchWindow = new BatchWindow();
@@ -92,6 +93,10 @@ final class RepairQueue {
     startTasks();
   }
 
+  int getHandoverCount() {
+    return handoverCount;
+  }
+
   /** Queues {@code groupId} for each other owner, whatever their digests. */
   void addFetches(GroupId groupId) {
     for (MachineId owner : context.policy().getHostList().selectHostIds(groupId)) {
@@ -107,6 +112,7 @@ final class RepairQueue {
     boolean required = isRequired(task, sourceDigest);
     if (required && sourceDigests.put(task, sourceDigest) == null) {
       context.policy().addRepairTask(task.groupId());
+      handoverCount += task.source() == null ? 1 : 0;
       queueTask(task);
     }
     return required;
@@ -351,6 +357,7 @@ final class RepairQueue {
     sessionOnlyTasks.remove(task);
     if (sourceDigests.remove(task) != null) {
       context.policy().removeRepairTask(task.groupId());
+      handoverCount -= task.source() == null ? 1 : 0;
     }
   }
 }

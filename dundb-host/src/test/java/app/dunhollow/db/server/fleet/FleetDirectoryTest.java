@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.server.proto.HostStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,12 +43,12 @@ class FleetDirectoryTest {
   void editsSignNewVersionsAndRememberFormerHosts() throws IOException {
     assertThatThrownBy(() -> new FleetEditor(fleet).drainHost("host-0"))
         .hasMessageContaining("would leave 1 hosts");
-    assertThatThrownBy(() -> new FleetEditor(fleet).addHost(HOSTS.get(0), random))
+    assertThatThrownBy(() -> new FleetEditor(fleet).addHost(HOSTS.get(0), "", random))
         .hasMessageContaining("listed twice");
-    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7403"), random);
-    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7404"), random);
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7403"), "", random);
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7404"), "", random);
     new FleetEditor(fleet).drainHost("host-3");
-    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7405"), random);
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7405"), "", random);
     Path keyFile = new FleetEditor(fleet).replaceHost("host-0", HOSTS.get(0), random);
 
     HostList list = FleetFiles.readCredential(fleet.getCredentialFile()).getHostList();
@@ -54,6 +58,64 @@ class FleetDirectoryTest {
         .containsExactlyInAnyOrder("host-0", "host-1", "host-2", "host-4");
     assertThat(list.findHost(FleetFiles.readKey(keyFile).getId()).stableId()).isEqualTo("host-0");
     assertThat(fleet.listKnownHosts()).hasSize(6);
+  }
+
+  @Test
+  void zonesNeedUpgradedHostsAndThenSurviveEveryEdit() throws IOException {
+    Address address = Address.parse("127.0.0.1:7404");
+    new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:7403"), "", random);
+    Map<String, String> zones = Map.of("host-0", "a", "host-1", "b", "host-2", "c");
+    assertThatThrownBy(() -> new FleetEditor(fleet).addHost(address, "a", random))
+        .hasMessageContaining("has no zones");
+    assertThatThrownBy(
+            () ->
+                new FleetEditor(fleet)
+                    .setZones(Map.of("host-0", "a"), createStatus(FeatureSet.ALL)))
+        .isInstanceOf(InvalidRequestException.class)
+        .hasMessageContaining("host-1 has no zone");
+    assertThatThrownBy(() -> new FleetEditor(fleet).setZones(zones, createStatus(FeatureSet.NONE)))
+        .hasMessageContaining("upgrade them first");
+    assertThatThrownBy(() -> new FleetEditor(fleet).setZones(zones, createStatus(null)))
+        .hasMessageContaining("unreachable");
+
+    new FleetEditor(fleet).setZones(zones, createStatus(FeatureSet.ALL));
+    assertThatThrownBy(() -> new FleetEditor(fleet).addHost(address, "", random))
+        .hasMessageContaining("needs --zone");
+    assertThatThrownBy(() -> new FleetEditor(fleet).addHost(address, "a b", random))
+        .hasMessageContaining("letters");
+    assertThat(fleet.getHostKeyFile("host-3")).doesNotExist();
+    new FleetEditor(fleet).addHost(address, "a", random);
+    assertThatThrownBy(() -> new FleetEditor(fleet).drainHost("host-1"))
+        .hasMessageContaining("in 2 zones");
+    new FleetEditor(fleet).replaceHost("host-1", HOSTS.get(1), random);
+
+    HostList list = FleetFiles.readHostList(fleet.getHostListFile());
+    assertThat(list.getVersion()).isEqualTo(5);
+    assertThat(list.getHosts())
+        .map(host -> host.stableId() + "=" + host.zone())
+        .containsExactlyInAnyOrder("host-0=a", "host-1=b", "host-2=c", "host-3=a");
+    assertThat(FleetFiles.readCredential(fleet.getCredentialFile()).getHostList().toDocument())
+        .isEqualTo(list.toDocument());
+    assertThat(fleet.listKnownHosts()).hasSize(5);
+    // A node of commit 42a1f311 refuses a file with other readable fields than these.
+    assertThat(Files.readString(fleet.getCredentialFile()))
+        .contains("\"version\" : 4")
+        .doesNotContain("\"zone\"");
+  }
+
+  /** Every host announces {@code features}, or is unreachable if they are null. */
+  private FleetStatus createStatus(FeatureSet features) {
+    HostList list = FleetFiles.readHostList(fleet.getHostListFile());
+    FleetResponse response =
+        features == null
+            ? null
+            : FleetResponse.newBuilder()
+                .setStatus(HostStatus.newBuilder().setFeatures(features.bits()))
+                .build();
+    return new FleetStatus(
+        list,
+        list.getHosts().stream().map(host -> new FleetStatus.Entry(host, true, response)).toList(),
+        List.of());
   }
 
   @Test
@@ -92,7 +154,7 @@ class FleetDirectoryTest {
   private List<Path> addHosts(int... ports) throws IOException {
     List<Path> keyFiles = new ArrayList<>();
     for (int port : ports) {
-      keyFiles.add(new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:" + port), random));
+      keyFiles.add(new FleetEditor(fleet).addHost(Address.parse("127.0.0.1:" + port), "", random));
     }
     return keyFiles;
   }

@@ -12,7 +12,10 @@ public enum Feature {
   ALLOWS_LEVEL_2(1),
 
   /** A host compares the digests of whole ranges of groups, before it lists any group. */
-  BUCKET_DIGESTS(22);
+  BUCKET_DIGESTS(22),
+
+  /** The host places groups by the zones of its list. */
+  ZONES(34);
 
   private final int bitIndex;
 

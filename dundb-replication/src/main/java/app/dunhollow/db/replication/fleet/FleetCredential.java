@@ -65,8 +65,7 @@ public final class FleetCredential {
   public static FleetCredential parse(String text) {
     try {
       CredentialDocument document = CredentialDocument.parseFrom(Bytes.decodeText(text));
-      HostList hostList = HostList.fromTrustedDocument(document.getHostList());
-      hostList.verify();
+      HostList hostList = HostList.parse(document.getHostList().toByteString());
       Identity key = new Identity(document.getIssuerSeed());
       if (!key.getId().bytes().equals(document.getCertificate().getIssuer())) {
         throw new IllegalArgumentException("Fleet credential's key does not match its certificate");
@@ -105,7 +104,7 @@ public final class FleetCredential {
   /** Obtains an authorization; throws {@link IllegalArgumentException} if hosts would refuse it. */
   public GroupHosting createHosting(GroupId groupId) {
     HostingDocument.Builder document =
-        HostingDocument.newBuilder().setHostList(hostList.toDocument());
+        HostingDocument.newBuilder().setHostList(hostList.getRecordedList(groupId).toDocument());
     try {
       document.setAuthorization(
           GroupAuthorization.parseFrom(Bytes.decodeText(authorizer.apply(groupId))));

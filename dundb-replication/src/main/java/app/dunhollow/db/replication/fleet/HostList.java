@@ -32,7 +32,10 @@ public final class HostList {
   public static final int HOSTS_PER_GROUP = 3;
   public static final int MAX_HOST_COUNT = 1_000;
 
-  private static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 1;
+
+  /** The format of a list with zones, which no record of a group may contain. */
+  private static final int ZONED_FORMAT_VERSION = 2;
 
   private static final int MAX_SHARED_LIST_COUNT = 1_024;
 
@@ -47,9 +50,21 @@ public final class HostList {
   private final List<Address> relays;
   private final Map<MachineId, FleetHost> hostsById = new HashMap<>();
   private final HostRanking ranking;
+  private final boolean derived;
+
+  /** In an owner list: the fleet's remaining hosts. */
+  private final List<FleetHost> otherHosts;
+
+  /** Null unless this is a zoned list. */
+  private final @Nullable DerivedLists derivedLists;
+
+  /** By the index of their triple. */
+  private final Map<Integer, HostList> ownerLists = new ConcurrentHashMap<>(0);
+
   private volatile boolean verified;
 
-  private HostList(SignedHostList document, HostListBody body) {
+  private HostList(
+      SignedHostList document, HostListBody body, @Nullable DerivedLists derivedLists) {
     if (body.getHostsCount() < 1 || body.getHostsCount() > MAX_HOST_COUNT) {
       throw new IllegalArgumentException(
           "Host list has " + body.getHostsCount() + " hosts, expected 1 to " + MAX_HOST_COUNT);
@@ -62,10 +77,16 @@ public final class HostList {
             body.getHostsList().stream().map(HostList::decodeHost).collect(toList()));
     relays = Collections.unmodifiableList(decodeAddresses(body.getRelaysList()));
     hosts.forEach(host -> hostsById.putIfAbsent(host.endpoint().id(), host));
-    ranking = new HostRanking(hosts);
+    this.derivedLists = derivedLists;
+    derived = body.getDerived();
+    otherHosts = body.getOtherHostsList().stream().map(HostList::decodeHost).collect(toList());
+    ranking = new HostRanking(hosts, /* zoned= */ derivedLists != null, /* cached= */ !derived);
   }
 
-  /** Signs a list. A greater {@code version} replaces a smaller one. */
+  /**
+   * Signs a list, or throws {@link IllegalArgumentException}. A greater {@code version} replaces a
+   * smaller one. Either all {@code hosts} have a zone, or none.
+   */
   public static HostList create(
       Identity operator, long version, List<FleetHost> hosts, List<Address> relays) {
     HostListBody.Builder body =
@@ -74,27 +95,49 @@ public final class HostList {
       ListedHost.Builder listed =
           ListedHost.newBuilder()
               .setStableId(host.stableId())
+              .setZone(host.zone())
               .setMachineId(host.endpoint().id().bytes());
       host.endpoint().addresses().forEach(address -> listed.addAddresses(address.uri()));
       body.addHosts(listed);
     }
     relays.forEach(relay -> body.addRelays(relay.uri()));
-    ByteString bodyBytes = body.build().toByteString();
-    HostList list =
-        fromTrustedDocument(
-            SignedHostList.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .setBody(bodyBytes)
-                .setOperatorSignature(operator.signHash(computeSignedHash(bodyBytes)))
-                .build());
-    list.verify();
-    return list;
+    SignedHostList.Builder document = SignedHostList.newBuilder();
+    if (hosts.stream().allMatch(host -> host.zone().isEmpty())) {
+      ByteString bodyBytes = body.build().toByteString();
+      document
+          .setFormatVersion(FORMAT_VERSION)
+          .setBody(bodyBytes)
+          .setOperatorSignature(signBody(operator, bodyBytes));
+    } else {
+      body.setDerivedSignatures(new DerivedLists(body.build()).signLists(operator));
+      ByteString bodyBytes = body.build().toByteString();
+      document.setZonedList(
+          SignedHostList.newBuilder()
+              .setFormatVersion(ZONED_FORMAT_VERSION)
+              .setBody(bodyBytes)
+              .setOperatorSignature(operator.signHash(computeZonedHash(bodyBytes)))
+              .build()
+              .toByteString());
+    }
+    return parse(document.build().toByteString());
   }
 
-  /** Reverses {@link #toByteString} and verifies; throws {@link IllegalArgumentException}. */
+  /**
+   * Reverses {@link #toByteString} of a fleet's own list, and verifies it; throws {@link
+   * IllegalArgumentException}.
+   */
   public static HostList parse(ByteString bytes) {
     try {
-      HostList list = fromTrustedDocument(SignedHostList.parseFrom(bytes));
+      SignedHostList document = SignedHostList.parseFrom(bytes);
+      if (!document.getZonedList().isEmpty()) {
+        return parseZonedList(document.getZonedList());
+      }
+      HostList list = fromTrustedDocument(document);
+      // Every member has such a list, and a host that adopted it would hand over its groups.
+      if (list.derived) {
+        throw new IllegalArgumentException(
+            "Host list belongs to a group's records, and not to a fleet");
+      }
       list.verify();
       return list;
     } catch (InvalidProtocolBufferException e) {
@@ -102,24 +145,49 @@ public final class HostList {
     }
   }
 
-  /** Decodes {@code document} without {@link #verify}; throws {@link IllegalArgumentException}. */
+  private static HostList parseZonedList(ByteString bytes) throws InvalidProtocolBufferException {
+    SignedHostList zoned = SignedHostList.parseFrom(bytes);
+    checkFormat(zoned, ZONED_FORMAT_VERSION);
+    HostListBody body = HostListBody.parseFrom(zoned.getBody());
+    checkSignature(new MachineId(body.getOperator()), computeZonedHash(zoned.getBody()), zoned);
+    DerivedLists derivedLists = new DerivedLists(body);
+    Bytes.checkLength(
+        "Signatures of derived lists",
+        body.getDerivedSignatures(),
+        (1 + derivedLists.getTripleCount()) * Identity.SIGNATURE_LENGTH);
+    // Hosts compare documents, so this one depends only on what the operator has signed.
+    SignedHostList.Builder signedPart =
+        SignedHostList.newBuilder()
+            .setFormatVersion(ZONED_FORMAT_VERSION)
+            .setBody(zoned.getBody())
+            .setOperatorSignature(zoned.getOperatorSignature());
+    HostList list =
+        new HostList(
+            derivedLists
+                .createFallbackList()
+                .setZonedList(signedPart.build().toByteString())
+                .build(),
+            body,
+            derivedLists);
+    list.checkHosts();
+    list.verified = true;
+    return list;
+  }
+
+  /**
+   * Decodes the list in a group's record, without {@link #verify}; throws {@link
+   * IllegalArgumentException}.
+   */
   public static HostList fromTrustedDocument(SignedHostList document) {
-    if (document.getFormatVersion() != FORMAT_VERSION) {
-      throw new IllegalArgumentException(
-          "Host list has format version "
-              + document.getFormatVersion()
-              + ", expected "
-              + FORMAT_VERSION);
-    }
+    checkFormat(document, FORMAT_VERSION);
     ByteString signature = document.getOperatorSignature();
-    Bytes.checkLength("Host list signature", signature, Identity.SIGNATURE_LENGTH);
     WeakReference<HostList> reference = SHARED_LISTS.get(signature);
     HostList list = reference == null ? null : reference.get();
     if (list != null && list.document.equals(document)) {
       return list;
     }
     try {
-      list = new HostList(document, HostListBody.parseFrom(document.getBody()));
+      list = new HostList(document, HostListBody.parseFrom(document.getBody()), null);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("Malformed host list body", e);
     }
@@ -135,10 +203,12 @@ public final class HostList {
     if (verified) {
       return;
     }
-    if (!Identity.verifySignature(
-        operator, computeSignedHash(document.getBody()), document.getOperatorSignature())) {
-      throw new IllegalArgumentException("Host list is not signed by its operator " + operator);
-    }
+    checkSignature(operator, computeSignedHash(document.getBody()), document);
+    checkHosts();
+    verified = true;
+  }
+
+  private void checkHosts() {
     Set<String> stableIds = new HashSet<>();
     Set<MachineId> machineIds = new HashSet<>();
     for (FleetHost host : hosts) {
@@ -147,7 +217,6 @@ public final class HostList {
             "Host list repeats the stable id or the key of host " + host.stableId());
       }
     }
-    verified = true;
   }
 
   public MachineId getOperator() {
@@ -158,8 +227,9 @@ public final class HostList {
     return version;
   }
 
+  /** Returns the size of the fleet, of which an owner list names only three as hosts. */
   public int getHostCount() {
-    return hosts.size();
+    return hosts.size() + otherHosts.size();
   }
 
   public List<FleetHost> getHosts() {
@@ -178,7 +248,25 @@ public final class HostList {
     return hostsById.get(machine);
   }
 
-  /** Returns the hosts of {@code groupId}, best rank first. The result is cached. */
+  public boolean hasZones() {
+    return derivedLists != null;
+  }
+
+  /** Returns the list that the records of {@code groupId} name, which selects the same hosts. */
+  public HostList getRecordedList(GroupId groupId) {
+    if (derivedLists == null) {
+      return this;
+    }
+    DerivedLists lists = derivedLists;
+    return ownerLists.computeIfAbsent(
+        lists.findTriple(ranking.getPlacement(groupId).hostIndexes()),
+        index -> fromTrustedDocument(lists.createOwnerList(index)));
+  }
+
+  /**
+   * Returns the hosts of {@code groupId}, best rank first. With zones, each is the best of its
+   * zone.
+   */
   public List<Endpoint> selectHosts(GroupId groupId) {
     return ranking.getPlacement(groupId).endpoints();
   }
@@ -190,7 +278,13 @@ public final class HostList {
 
   /** Returns the hosts that take over the group when those of {@link #selectHosts} are drained. */
   public List<Endpoint> selectSuccessors(GroupId groupId) {
+    if (!otherHosts.isEmpty()) {
+      return new HostRanking(otherHosts, /* zoned= */ true, /* cached= */ false)
+          .getPlacement(groupId)
+          .endpoints();
+    }
     return ranking.rankHosts(groupId, 2 * HOSTS_PER_GROUP).stream()
+        .map(index -> hosts.get(index).endpoint())
         .skip(HOSTS_PER_GROUP)
         .collect(toList());
   }
@@ -208,6 +302,33 @@ public final class HostList {
     return "HostList[version=" + getVersion() + ", hostCount=" + hosts.size() + "]";
   }
 
+  static ByteString signBody(Identity operator, ByteString body) {
+    return operator.signHash(computeSignedHash(body));
+  }
+
+  private static void checkFormat(SignedHostList document, int expectedVersion) {
+    if (document.getFormatVersion() != expectedVersion) {
+      throw new IllegalArgumentException(
+          "Host list has format version "
+              + document.getFormatVersion()
+              + ", expected "
+              + expectedVersion);
+    }
+    Bytes.checkLength(
+        "Host list signature", document.getOperatorSignature(), Identity.SIGNATURE_LENGTH);
+  }
+
+  private static void checkSignature(MachineId operator, ByteString hash, SignedHostList document) {
+    if (!Identity.verifySignature(operator, hash, document.getOperatorSignature())) {
+      throw new IllegalArgumentException("Host list is not signed by its operator " + operator);
+    }
+  }
+
+  /** The format version is not signed, so each format has its own domain. */
+  private static ByteString computeZonedHash(ByteString body) {
+    return Hashes.computeHash("dundb/zoned-host-list", body);
+  }
+
   private static ByteString computeSignedHash(ByteString body) {
     return Hashes.computeHash("dundb/host-list", body);
   }
@@ -215,7 +336,8 @@ public final class HostList {
   private static FleetHost decodeHost(ListedHost host) {
     return new FleetHost(
         host.getStableId(),
-        new Endpoint(new MachineId(host.getMachineId()), decodeAddresses(host.getAddressesList())));
+        new Endpoint(new MachineId(host.getMachineId()), decodeAddresses(host.getAddressesList())),
+        host.getZone());
   }
 
   private static List<Address> decodeAddresses(List<String> uris) {

@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class HostRanking {
   /** The owners of a group, best rank first. */
-  record Placement(List<Endpoint> endpoints, List<MachineId> ids) {}
+  record Placement(List<Endpoint> endpoints, List<MachineId> ids, List<Integer> hostIndexes) {}
 
   /** About twice the connected groups of a large host, and at most 35 MB. */
   private static final int MAX_CACHED_GROUP_COUNT = 1 << 17;
@@ -29,21 +29,28 @@ final class HostRanking {
   private static final byte[] DOMAIN = encodePart("dundb/host-rank");
 
   private final List<FleetHost> hosts;
+  private final boolean zoned;
+  private final boolean cached;
   private final List<byte[]> encodedStableIds = new ArrayList<>();
   private final Map<GroupId, Placement> placements = new ConcurrentHashMap<>();
 
-  HostRanking(List<FleetHost> hosts) {
+  /**
+   * @param zoned whether a group has at most one owner in each zone
+   */
+  HostRanking(List<FleetHost> hosts, boolean zoned, boolean cached) {
     this.hosts = hosts;
+    this.zoned = zoned;
+    this.cached = cached;
     hosts.forEach(host -> encodedStableIds.add(encodePart(host.stableId())));
   }
 
   Placement getPlacement(GroupId groupId) {
+    if (!cached) {
+      return computePlacement(groupId);
+    }
     Placement placement = placements.get(groupId);
     if (placement == null) {
-      List<Endpoint> endpoints = rankHosts(groupId, HostList.HOSTS_PER_GROUP);
-      List<MachineId> ids = new ArrayList<>(endpoints.size());
-      endpoints.forEach(endpoint -> ids.add(endpoint.id()));
-      placement = new Placement(List.copyOf(endpoints), List.copyOf(ids));
+      placement = computePlacement(groupId);
       if (placements.size() >= MAX_CACHED_GROUP_COUNT) {
         placements.clear();
       }
@@ -53,11 +60,28 @@ final class HostRanking {
     return placement;
   }
 
+  private Placement computePlacement(GroupId groupId) {
+    List<Endpoint> endpoints = new ArrayList<>();
+    List<MachineId> ids = new ArrayList<>();
+    List<Integer> indexes = new ArrayList<>();
+    List<String> zones = new ArrayList<>();
+    for (int index : rankHosts(groupId, zoned ? hosts.size() : HostList.HOSTS_PER_GROUP)) {
+      FleetHost host = hosts.get(index);
+      if (ids.size() < HostList.HOSTS_PER_GROUP && !(zoned && zones.contains(host.zone()))) {
+        endpoints.add(host.endpoint());
+        ids.add(host.endpoint().id());
+        indexes.add(index);
+        zones.add(host.zone());
+      }
+    }
+    return new Placement(List.copyOf(endpoints), List.copyOf(ids), List.copyOf(indexes));
+  }
+
   /**
-   * Returns the {@code hostCount} best hosts. The scores equal {@link Hashes#computeHash}, whose
-   * input is assembled here so that all hosts share its prefix.
+   * Returns the indexes of the {@code hostCount} best hosts. The scores equal {@link
+   * Hashes#computeHash}, whose input is assembled here so that all hosts share its prefix.
    */
-  List<Endpoint> rankHosts(GroupId groupId, int hostCount) {
+  List<Integer> rankHosts(GroupId groupId, int hostCount) {
     byte[] prefix =
         ByteBuffer.allocate(DOMAIN.length + Integer.BYTES + GroupId.LENGTH)
             .put(DOMAIN)
@@ -66,7 +90,7 @@ final class HostRanking {
             .array();
     MessageDigest digest = Hashes.createDigest();
     List<ByteString> bestScores = new ArrayList<>(hostCount + 1);
-    List<Endpoint> bestHosts = new ArrayList<>(hostCount + 1);
+    List<Integer> bestHosts = new ArrayList<>(hostCount + 1);
     for (int index = 0; index < hosts.size(); index++) {
       digest.update(prefix);
       ByteString score = Bytes.wrap(digest.digest(encodedStableIds.get(index)));
@@ -80,7 +104,7 @@ final class HostRanking {
       int searchResult = Collections.binarySearch(bestScores, score, Bytes.ORDER);
       int rank = searchResult < 0 ? -searchResult - 1 : searchResult;
       bestScores.add(rank, score);
-      bestHosts.add(rank, hosts.get(index).endpoint());
+      bestHosts.add(rank, index);
     }
     return bestHosts;
   }

@@ -434,7 +434,7 @@ public final class Membership {
         .setHostList(
             HostListRecord.newBuilder()
                 .setFleetRecord(fleet.source.id)
-                .setHostList(list.toDocument()))
+                .setHostList(list.getRecordedList(graph.groupId).toDocument()))
         .build()
         .toByteString();
   }

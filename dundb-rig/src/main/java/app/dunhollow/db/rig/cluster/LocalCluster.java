@@ -84,6 +84,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Map<String, Build> builds = new HashMap<>();
   private final Map<String, List<String>> buildOptions = new HashMap<>();
   private Path logDirectory;
+  private int zoneCount;
   private boolean closed;
 
   private LocalCluster(Path directory, boolean temporary) throws IOException {
@@ -217,6 +218,9 @@ public final class LocalCluster implements AutoCloseable {
     List<String> arguments = new ArrayList<>(List.of("fleet", "init"));
     arguments.add("--dir=" + fleet.directory());
     arguments.add("--hosts=" + String.join(",", fleet.hostAddresses()));
+    if (zoneCount > 0) {
+      arguments.add("--zones=" + String.join(",", listZones(hostAddresses.size(), zoneCount)));
+    }
     if (!relayAddresses.isEmpty()) {
       arguments.add("--relays=" + String.join(",", relayAddresses));
     }
@@ -224,6 +228,23 @@ public final class LocalCluster implements AutoCloseable {
       process.runToCompletion();
     }
     return fleet;
+  }
+
+  /** Sets the number of zones of the fleets that are initialized later; 0 for none. */
+  public void setZoneCount(int zoneCount) {
+    this.zoneCount = zoneCount;
+  }
+
+  /** Assigns the hosts to the zones in turn. Returns "" if {@code zoneCount} is 0. */
+  public static String getZone(int hostIndex, int zoneCount) {
+    return zoneCount == 0 ? "" : "zone-" + hostIndex % zoneCount;
+  }
+
+  /** Returns the zone of each host, or none if {@code zoneCount} is 0. */
+  public static List<String> listZones(int hostCount, int zoneCount) {
+    return IntStream.range(0, zoneCount == 0 ? 0 : hostCount)
+        .mapToObj(index -> getZone(index, zoneCount))
+        .toList();
   }
 
   /** Starts every host of {@code fleet}, named {@code host-INDEX}. */

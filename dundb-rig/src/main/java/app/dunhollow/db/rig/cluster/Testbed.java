@@ -137,6 +137,11 @@ public final class Testbed implements AutoCloseable {
             });
   }
 
+  /** See {@link LocalCluster#setZoneCount}. */
+  public void setZoneCount(int zoneCount) {
+    cluster.setZoneCount(zoneCount);
+  }
+
   public void startHosts(int hostCount) {
     List<EmulatedMachine> machines =
         IntStream.range(0, hostCount)

@@ -59,6 +59,11 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Option(names = "--hosts", description = "Hosts.")
   int hostCount = 3;
 
+  @Option(
+      names = "--zones",
+      description = "Zones, to which the hosts are assigned in turn; 0 for none.")
+  int zoneCount;
+
   @Option(names = "--relays", description = "Relays.")
   int relayCount = 2;
 
@@ -102,6 +107,9 @@ public final class FaultTestCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--upgrade-round needs --build-hosts, --build-relays or --build-device-percent");
     }
+    if (upgradeRound != ReleaseSchedule.NO_UPGRADE && zoneCount > 0) {
+      throw new IllegalArgumentException("--upgrade-round needs a fleet without --zones");
+    }
     Path outputDirectory = options.getOutputDirectory();
     if (outputDirectory == null) {
       throw new IllegalArgumentException(
@@ -129,7 +137,8 @@ public final class FaultTestCommand implements Callable<Integer> {
     ClusterFaultInjector injector =
         new ClusterFaultInjector(testbed, devices, workload, recorder, random.nextLong());
     Build oldBuild = options.getBuilds().findOtherBuild();
-    if (oldBuild != null && options.getBuilds().isMixed()) {
+    // A host of a fleet with zones cannot return to the previous release.
+    if (oldBuild != null && options.getBuilds().isMixed() && zoneCount == 0) {
       injector.setReleaseSchedule(
           new ReleaseSchedule(oldBuild, upgradeRound, options.getBuilds().getNewDeviceOptions()));
     }
@@ -164,6 +173,7 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   private List<EmulatedDevice> startMachines(Testbed testbed) {
     testbed.startRelays(relayCount);
+    testbed.setZoneCount(zoneCount);
     testbed.startHosts(hostCount);
     testbed.setDeviceLink(linkOptions.getProfile());
     int hostedCount = getHostedDeviceCount();

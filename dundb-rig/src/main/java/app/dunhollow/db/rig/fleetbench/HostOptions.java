@@ -10,6 +10,11 @@ import picocli.CommandLine.Option;
 
 /** How the hosts of a fleet benchmark run. */
 final class HostOptions {
+  @Option(
+      names = "--zones",
+      description = "Zones, to which the hosts are assigned in turn; 0 for none.")
+  int zoneCount;
+
   @Option(names = "--hosts", description = "Host processes.")
   int hostCount = 3;
 

@@ -67,7 +67,12 @@ final class HostProcesses {
     while (addresses.size() < options.hostCount) {
       allocateAddress();
     }
-    fleet.createFleet(addresses, List.of(), FleetCredential.DEFAULT_QUOTA_BYTES, keyRandom);
+    fleet.createFleet(
+        addresses,
+        LocalCluster.listZones(addresses.size(), options.zoneCount),
+        List.of(),
+        FleetCredential.DEFAULT_QUOTA_BYTES,
+        keyRandom);
   }
 
   static String getHostName(int hostIndex) {
@@ -128,7 +133,8 @@ final class HostProcesses {
 
   /** Signs a list with one more host, and returns its index. Every machine keeps its own copy. */
   synchronized int addHost() throws IOException {
-    new FleetEditor(fleet).addHost(allocateAddress(), keyRandom);
+    String zone = LocalCluster.getZone(getHostCount(), options.zoneCount);
+    new FleetEditor(fleet).addHost(allocateAddress(), zone, keyRandom);
     return getHostCount() - 1;
   }
 

@@ -18,6 +18,9 @@ public enum Feature {
   /** The operator adds, drains and replaces hosts; an admin gives a hostless group a fleet. */
   FLEET_CHANGES(25),
 
+  /** A fleet of three or more hosts has zones, from the start or from one of its changes on. */
+  ZONES(50),
+
   /** Stored log entries and snapshot chunks fail their checksums. */
   CORRUPTION(20),
 

@@ -21,6 +21,10 @@ final class FleetOperator {
   private final List<FleetHost> listedHosts = new ArrayList<>();
   private final Identity operator;
   private final FleetCredential firstCredential;
+
+  /** The number of changes from which on the list has zones. */
+  private final int zonedChangeCount;
+
   private int changeCount;
   private boolean hasDestroyedHost;
 
@@ -32,10 +36,17 @@ final class FleetOperator {
     }
     random = world.choices.createRandom();
     operator = world.generateIdentity();
+    Choices zoneChoices = world.features.get(Feature.ZONES);
+    zonedChangeCount = zoneChoices == null ? Integer.MAX_VALUE : zoneChoices.drawInt(0, 2);
     HostList hostList = signHostList();
     world.hosts.forEach(host -> host.configureHostList(hostList));
+    // A founder of the previous release reads only the list without zones.
+    HostList foundersList =
+        zoneChoices != null && zoneChoices.drawPercent(50)
+            ? HostList.fromTrustedDocument(hostList.toDocument())
+            : hostList;
     firstCredential =
-        FleetCredential.create(operator, hostList, FleetCredential.DEFAULT_QUOTA_BYTES, random);
+        FleetCredential.create(operator, foundersList, FleetCredential.DEFAULT_QUOTA_BYTES, random);
   }
 
   /** Returns the credential with the first host list, as an app that was never updated has it. */
@@ -98,7 +109,14 @@ final class FleetOperator {
   }
 
   private HostList signHostList() {
-    HostList hostList = HostList.create(operator, changeCount + 1L, listedHosts, List.of());
+    boolean zoned =
+        changeCount >= zonedChangeCount && listedHosts.size() >= HostList.HOSTS_PER_GROUP;
+    List<FleetHost> hosts = new ArrayList<>();
+    for (FleetHost host : listedHosts) {
+      String zone = zoned ? "zone" + hosts.size() % HostList.HOSTS_PER_GROUP : "";
+      hosts.add(new FleetHost(host.stableId(), host.endpoint(), zone));
+    }
+    HostList hostList = HostList.create(operator, changeCount + 1L, hosts, List.of());
     world.hostList = hostList;
     return hostList;
   }
