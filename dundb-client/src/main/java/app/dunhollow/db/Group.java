@@ -157,6 +157,12 @@ public interface Group {
   /** Runs a read-only statement and streams its rows in constant memory. Close the cursor. */
   Cursor openCursor(String sql, @Nullable Object... parameters);
 
+  /**
+   * Like {@link #openCursor(String, Object...)}. Once {@code cancellation} completes, a call that
+   * is computing a row fails, as for a server whose client has disconnected.
+   */
+  Cursor openCursor(SqlStatement query, CompletableFuture<?> cancellation);
+
   /** Returns the names of the tables in alphabetical order; partial during a join. */
   List<String> getTableNames();
 

@@ -209,6 +209,11 @@ final class DefaultGroup implements Group {
   }
 
   @Override
+  public Cursor openCursor(SqlStatement query, CompletableFuture<?> cancellation) {
+    return reader.openCursor(query, cancellation::isDone);
+  }
+
+  @Override
   public List<String> getTableNames() {
     return reader.getTableNames();
   }

@@ -57,6 +57,7 @@ import java.util.SortedMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -169,11 +170,18 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Starts a read-only query on the committed state. Thread-safe. */
   public RowCursor openCursor(String sql, List<? extends @Nullable Object> parameters) {
+    return openCursor(sql, parameters, () -> false);
+  }
+
+  /** Like the other overload, for a query that fails once {@code isCancelled} holds. */
+  public RowCursor openCursor(
+      String sql, List<? extends @Nullable Object> parameters, BooleanSupplier isCancelled) {
     Catalog catalog = committedCatalog;
     return readers.openCursor(
         parseStatement(sql, parameters, catalog),
         parameters,
-        reader -> resolveCatalog(catalog, reader));
+        reader -> resolveCatalog(catalog, reader),
+        isCancelled);
   }
 
   /**

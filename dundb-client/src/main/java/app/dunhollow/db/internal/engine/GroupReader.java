@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -117,12 +118,12 @@ public final class GroupReader {
   }
 
   public QueryResult runQuery(SqlStatement query) {
-    return toQueryResult(StatementResult.readFrom(startQuery(query), false));
+    return toQueryResult(StatementResult.readFrom(startQuery(query, () -> false), false));
   }
 
   /** Runs {@code query}, whose result counts toward {@code memory}. */
   public QueryResult runQuery(SqlStatement query, MemoryBudget.Reservation memory) {
-    return toQueryResult(StatementResult.readFrom(startQuery(query), false, memory));
+    return toQueryResult(StatementResult.readFrom(startQuery(query, () -> false), false, memory));
   }
 
   /** Runs {@code queries} on one committed state. Their results count toward {@code memory}. */
@@ -157,7 +158,11 @@ public final class GroupReader {
   }
 
   public Cursor openCursor(SqlStatement query) {
-    OpenCursor cursor = new OpenCursor(startQuery(query));
+    return openCursor(query, () -> false);
+  }
+
+  public Cursor openCursor(SqlStatement query, BooleanSupplier isCancelled) {
+    OpenCursor cursor = new OpenCursor(startQuery(query, isCancelled));
     openCursors.add(cursor);
     return cursor;
   }
@@ -257,14 +262,15 @@ public final class GroupReader {
     openCursors.forEach(OpenCursor::close);
   }
 
-  private RowCursor startQuery(SqlStatement query) {
+  private RowCursor startQuery(SqlStatement query, BooleanSupplier isCancelled) {
     // Read first: the table may arrive, and the gate open, directly after the query has failed.
     JoinState state = replica.getStatus().state();
     return callQuery(
         state,
         () ->
             indexBuilder.callWithIndexes(
-                () -> getOpenDatabase().openCursor(query.sql(), query.parameters()), () -> {}));
+                () -> getOpenDatabase().openCursor(query.sql(), query.parameters(), isCancelled),
+                () -> {}));
   }
 
   /**

@@ -92,6 +92,11 @@ public final class MembershipOperations {
                   replica.getKeyRing().getHeadKeys(),
                   terms,
                   machine.environment());
+          if (issued.invitation().getDonors().stream()
+              .allMatch(donor -> donor.addresses().isEmpty())) {
+            throw new InvalidRequestException(
+                "Nobody could redeem the invitation, because the group has no hosts, and neither this device nor another writer has an address; open the device with listen, relay or lanDiscovery (--listen, --relay)");
+          }
           replica.appendControl(issued.controlRecord());
           return new IssuedInvitation(issued.invitationId(), issued.invitation().encode());
         });

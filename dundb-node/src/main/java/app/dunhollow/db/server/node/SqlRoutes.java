@@ -48,7 +48,7 @@ final class SqlRoutes {
     Group group = request.getGroup();
     SqlStatement query = request.parseBody("sql", "params").toStatement();
     return ResultStream.respondWithRows(
-        group.openCursor(query.sql(), query.parameters().toArray()), request.streamExecutor());
+        group.openCursor(query, request.finished()), request.streamExecutor());
   }
 
   private static Response ensureSchema(ApiRequest request) {

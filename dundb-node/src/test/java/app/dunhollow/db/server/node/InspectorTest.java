@@ -7,6 +7,7 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.InvitationOptions;
+import app.dunhollow.db.SqlStatement;
 import com.google.zxing.BinaryBitmap;
 import com.google.zxing.DecodeHintType;
 import com.google.zxing.RGBLuminanceSource;
@@ -277,18 +278,7 @@ class InspectorTest extends ApiFixture {
   @Test
   void writeWhoseResponseWasLostIsNotRepeated() {
     browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
-    browser.executeScript(
-        """
-    const send = window.fetch;
-    window.fetch = async (url, options) => {
-      const response = await send(url, options);
-      if (url.endsWith("/execute")) {
-        window.fetch = send;
-        throw new TypeError("Failed to fetch");
-      }
-      return response;
-    };
-    """);
+    loseNextWriteResponse();
     findVisible("#sql").sendKeys("INSERT INTO notes VALUES (uuid(), 1)");
     findVisible("#execute").click();
     findVisible("#sql-error");
@@ -298,6 +288,87 @@ class InspectorTest extends ApiFixture {
       waitForText("#sql-summary", "Changed rows: 1");
       assertThat(group.query("SELECT * FROM notes").rows()).hasSize(expectedRowCount);
     }
+  }
+
+  @Test
+  void statementThatIsTypedAgainAfterALostResponseRuns() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    loseNextWriteResponse();
+    findVisible("#sql").sendKeys("DELETE FROM notes");
+    findVisible("#execute").click();
+    findVisible("#sql-error");
+    group.execute("INSERT INTO notes VALUES ('a', 1)");
+
+    findVisible("#sql").clear();
+    findVisible("#sql").sendKeys("DELETE FROM notes");
+    findVisible("#execute").click();
+
+    waitForText("#sql-summary", "Committed. Changed rows: 1");
+    assertThat(group.query("SELECT * FROM notes").rows()).isEmpty();
+  }
+
+  @Test
+  void everyConflictIsOnAPage() {
+    group.execute("CREATE TABLE tags (id INTEGER PRIMARY KEY, note_id TEXT REFERENCES notes)");
+    group.seed(
+        List.of(
+            SqlStatement.of(
+                "WITH n(i) AS (SELECT 7001 UNION ALL SELECT i + 1 FROM n LIMIT 550) INSERT INTO tags SELECT i, 'none' FROM n")));
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+
+    for (int pageIndex = 0; pageIndex < 5; pageIndex++) {
+      waitForText("#conflicts tbody tr", "tags " + (7001 + 100 * pageIndex));
+      findVisible("#next-conflicts").click();
+    }
+    waitForText("#conflicts tbody tr:last-child", "tags 7550");
+    waitForText("#conflict-summary", "501–550 of 550");
+    assertThat(findVisible("#next-conflicts").isEnabled()).isFalse();
+
+    group.execute("DELETE FROM tags WHERE id > 7150");
+    waitForText("#conflict-summary", "101–150 of 150");
+  }
+
+  @Test
+  void replacedQueriesStopInTheBrowserAndInTheNode() {
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    for (int index = 0; index < 8; index++) {
+      submitQuery(
+          "WITH n(i) AS (SELECT " + index + " UNION ALL SELECT i FROM n) SELECT count(*) FROM n");
+      createWait().until(driver -> countRunningQueries() > 0);
+    }
+    submitQuery("SELECT 'last'");
+
+    // The node ends a query by itself after 30 s.
+    createWait()
+        .withTimeout(Duration.ofSeconds(15))
+        .until(
+            driver ->
+                browser.findElement(By.id("result")).getText().contains("last")
+                    && countRunningQueries() == 0);
+    assertThat(browser.findElement(By.id("unresponsive")).isDisplayed()).isFalse();
+  }
+
+  @Test
+  void reloadKeepsTheSelectedGroup() {
+    founder.createGroup("other", List.of());
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    String otherName = findVisible("#title").getText().equals("other") ? "test" : "other";
+    findVisible("#groups button[aria-current=false]").click();
+    waitForText("#title", otherName);
+
+    browser.navigate().refresh();
+
+    assertThat(findVisible("#title").getText()).isEqualTo(otherName);
+  }
+
+  @Test
+  void nodeWithoutAnAddressExplainsWhyItCannotInvite() {
+    Group unreachable = second.createGroup("alone", List.of());
+    browser.get(server.getLocalUrl() + SECOND + "/#token=" + TOKEN);
+    findVisible("#invite-form button").click();
+
+    waitForText("#invite-error", "--listen");
+    assertThat(unreachable.getInvitations()).isEmpty();
   }
 
   @Test
@@ -382,6 +453,29 @@ class InspectorTest extends ApiFixture {
     waitForText("#members", "not a member");
     waitForText("#invitations", "not a member");
     assertThat(question).contains("revokes all open invitations");
+  }
+
+  private void loseNextWriteResponse() {
+    browser.executeScript(
+        """
+    const send = window.fetch;
+    window.fetch = async (url, options) => {
+      const response = await send(url, options);
+      if (url.endsWith("/execute")) {
+        window.fetch = send;
+        throw new TypeError("Failed to fetch");
+      }
+      return response;
+    };
+    """);
+  }
+
+  private static long countRunningQueries() {
+    return Thread.getAllStackTraces().values().stream()
+        .filter(
+            frames ->
+                Arrays.stream(frames).anyMatch(frame -> frame.getMethodName().equals("runQuery")))
+        .count();
   }
 
   /** Holds back every request until the script {@code resume()} runs. */

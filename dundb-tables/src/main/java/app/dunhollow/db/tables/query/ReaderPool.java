@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.query;
 
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +45,13 @@ public final class ReaderPool implements AutoCloseable {
 
   /**
    * Starts a query on the committed state. {@code getSchema} takes a connection that has pinned it.
+   * The query fails once {@code isCancelled} holds.
    */
   public RowCursor openCursor(
       ParsedStatement statement,
       List<? extends @Nullable Object> parameters,
-      Function<SqlConnection, Catalog> getSchema) {
+      Function<SqlConnection, Catalog> getSchema,
+      BooleanSupplier isCancelled) {
     if (!statement.isQuery()) {
       throw new InvalidSqlException("A query must be read-only; use execute for a write");
     }
@@ -55,6 +59,7 @@ public final class ReaderPool implements AutoCloseable {
     try {
       connection.setLengthLimit(Integer.MAX_VALUE);
       RowCursor pin = connection.pinReadTransaction();
+      connection.setInterruptCondition(isCancelled);
       RowCursor cursor;
       try (pin) {
         cursor =
@@ -65,7 +70,9 @@ public final class ReaderPool implements AutoCloseable {
       return cursor;
     } catch (RuntimeException e) {
       returnConnection(connection);
-      throw e;
+      throw isCancelled.getAsBoolean()
+          ? new InvalidRequestException("The query was cancelled", e)
+          : e;
     }
   }
 
@@ -123,6 +130,7 @@ public final class ReaderPool implements AutoCloseable {
   }
 
   private synchronized void returnConnection(SqlConnection connection) {
+    connection.setInterruptCondition(() -> false);
     borrowedCount--;
     if (closed || idleConnections.size() == MAX_IDLE_CONNECTIONS) {
       connection.close();

@@ -498,7 +498,7 @@ public final class SqlConnection implements AutoCloseable {
   }
 
   /** Makes a running statement fail as soon as {@code condition} holds. */
-  void setInterruptCondition(BooleanSupplier condition) {
+  public void setInterruptCondition(BooleanSupplier condition) {
     interruptCondition = condition;
   }
 

@@ -25,13 +25,13 @@ export function setToken(token) {
 }
 
 /** Returns the parsed response, or throws an Error that has the API's error code. */
-export async function sendRequest(method, path, body) {
-  return readResponse(await openResponse(method, path, body));
+export async function sendRequest(method, path, body, signal) {
+  return readResponse(await openResponse(method, path, body, signal));
 }
 
 /** Returns the result of a query, but without `rows` if it is so large that the node streams it. */
-export async function fetchResultHead(path, sql) {
-  const response = await openResponse("POST", `${path}/query`, { sql });
+export async function fetchResultHead(path, sql, signal) {
+  const response = await openResponse("POST", `${path}/query`, { sql }, signal);
   if (!response.ok || response.headers.has("Content-Length")) {
     return readResponse(response);
   }
@@ -49,11 +49,12 @@ export async function fetchResultHead(path, sql) {
   return JSON.parse(`${text.slice(0, text.indexOf(rowsStart))}}`);
 }
 
-function openResponse(method, path, body) {
+function openResponse(method, path, body, signal) {
   return fetch(`v1/${path}`, {
     method,
     headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
     body: JSON.stringify(body),
+    signal,
   });
 }
 

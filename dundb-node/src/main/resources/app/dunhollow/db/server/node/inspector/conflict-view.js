@@ -1,10 +1,17 @@
 // The panel of conflicts.
 
 import { sendRequest } from "./api.js";
-import { createButton, createElement, createNote, createTable, renderIfChanged } from "./dom.js";
+import {
+  createButton,
+  createElement,
+  createNote,
+  createTable,
+  getElement,
+  renderIfChanged,
+} from "./dom.js";
 import { formatLiteral } from "./values.js";
 
-const MAX_DISPLAYED_CONFLICTS = 500;
+const PAGE_CONFLICT_COUNT = 100;
 const MAX_INLINE_BLOB_BYTES = 1024;
 const EXPLANATIONS = {
   OVERWRITTEN: "A concurrent write replaced this device's values.",
@@ -19,19 +26,34 @@ const EXPLANATIONS = {
   TABLE_DROPPED: "Rows were added while the table was dropped.",
 };
 
+let shownGroupId = null;
+let pageIndex = 0;
+
 export function showConflicts(groupId, conflicts) {
-  renderIfChanged("conflicts", [groupId, conflicts], () => {
-    if (conflicts.length === 0) {
-      return [createNote("None.")];
-    }
-    const rows = conflicts
-      .slice(-MAX_DISPLAYED_CONFLICTS)
-      .map((conflict) => createConflictRow(groupId, conflict));
-    return [
-      createTable(["Kind", "Table", "Key", "Lost values", ""], rows),
-      rows.length < conflicts.length ? `Showing ${rows.length} of ${conflicts.length}.` : "",
-    ];
+  const lastPageIndex = Math.max(0, Math.ceil(conflicts.length / PAGE_CONFLICT_COUNT) - 1);
+  pageIndex = groupId === shownGroupId ? Math.min(pageIndex, lastPageIndex) : 0;
+  shownGroupId = groupId;
+  const offset = pageIndex * PAGE_CONFLICT_COUNT;
+  const page = conflicts.slice(offset, offset + PAGE_CONFLICT_COUNT);
+  renderIfChanged("conflicts", [groupId, page], () => {
+    const rows = page.map((conflict) => createConflictRow(groupId, conflict));
+    const columns = ["Kind", "Table", "Key", "Lost values", ""];
+    return [rows.length === 0 ? createNote("None.") : createTable(columns, rows)];
   });
+  const summary = `Showing conflicts ${offset + 1}–${offset + page.length} of ${conflicts.length}`;
+  renderIfChanged("conflict-summary", summary, () => [summary]);
+  getElement("conflict-paging").hidden = lastPageIndex === 0;
+  const bindButton = (id, index) =>
+    Object.assign(getElement(id), {
+      disabled: index < 0 || index > lastPageIndex,
+      onclick: () => {
+        pageIndex = index;
+        getElement("conflicts").scrollTop = 0;
+        showConflicts(groupId, conflicts);
+      },
+    });
+  bindButton("previous-conflicts", pageIndex - 1);
+  bindButton("next-conflicts", pageIndex + 1);
 }
 
 /** The conflict holds the only copy of `value`, so a long BLOB can be downloaded. */

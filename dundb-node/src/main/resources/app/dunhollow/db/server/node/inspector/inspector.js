@@ -16,7 +16,10 @@ import { clearStatus, selectGroupView, showGroup } from "./group-view.js";
 const REFRESH_INTERVAL_MILLIS = 500;
 const UNRESPONSIVE_NOTICE_MILLIS = 3000;
 
-let selectedGroupId = null;
+// One server can have several devices, each under its own path.
+const SELECTED_GROUP_KEY = `dundb-selected-group:${location.pathname}`;
+
+let selectedGroupId = sessionStorage.getItem(SELECTED_GROUP_KEY);
 
 async function refreshGroups() {
   const requestedGroupId = selectedGroupId;
@@ -38,6 +41,7 @@ async function refreshGroups() {
     getElement("sql").value = "";
     selectedGroupId = selected?.group_id;
   }
+  sessionStorage.setItem(SELECTED_GROUP_KEY, selectedGroupId ?? "");
   const entries = groups.map((group) => [group.group_id, getLabel(group), group === selected]);
   renderIfChanged("device-id", device.device_id, () => [createShortId(device.device_id)]);
   renderIfChanged("groups", entries, () =>
@@ -99,6 +103,7 @@ async function refreshPage() {
 
 function selectGroup(groupId) {
   selectedGroupId = groupId;
+  sessionStorage.setItem(SELECTED_GROUP_KEY, groupId);
   selectGroupView(groupId);
   getElement("error").textContent = "";
   return refreshPage();

@@ -18,8 +18,11 @@ let groupId = null;
 /** The latest query or write. Only its response is shown. */
 let currentRequest = null;
 
-/** The idempotency key of each write that has not been acknowledged, by its path and its SQL. */
-const idempotencyKeys = new Map();
+/** Cancels the requests of the current query, each of which holds one of the browser's connections. */
+let queryController = new AbortController();
+
+/** The latest write with its idempotency key, until it succeeds or the user edits the statement. */
+let unresolvedWrite = null;
 
 export function selectSqlGroup(newGroupId) {
   groupId = newGroupId;
@@ -38,8 +41,14 @@ function createTableButton(name) {
   return createElement("button", { onclick, title: name }, name);
 }
 
-function startRequest(request) {
+function replaceRequest(request) {
+  queryController.abort();
+  queryController = new AbortController();
   currentRequest = request;
+}
+
+function startRequest(request) {
+  replaceRequest(request);
   renderResult(null, request ? "Running…" : "");
   getElement("sql-error").textContent = "";
   return request;
@@ -61,11 +70,12 @@ function trimStatement(sql) {
 }
 
 async function fetchPage({ path, sql, pageIndex }) {
-  const runQuery = (text) => sendRequest("POST", `${path}/query`, { sql: text });
+  const { signal } = queryController;
+  const runQuery = (text) => sendRequest("POST", `${path}/query`, { sql: text }, signal);
   const getOffset = (rowCount) =>
     Math.min(pageIndex, Math.max(0, Math.ceil(rowCount / PAGE_ROW_COUNT) - 1)) * PAGE_ROW_COUNT;
   // A subquery would change the column names and the errors.
-  const head = await fetchResultHead(path, sql);
+  const head = await fetchResultHead(path, sql, signal);
   const subquery = trimStatement(sql);
   if (head.rows || !/^(SELECT|VALUES|WITH)\b/i.test(subquery)) {
     const { columns, rows } = head.rows ? head : await runQuery(sql);
@@ -113,15 +123,15 @@ async function watchQuery(query) {
   }
 }
 
-/** Sends `write` with the key of an equal one that has failed, because that may have been committed. */
+/** A write that directly repeats an unresolved one gets its key, because that may have been committed. */
 async function sendWrite({ path, sql }) {
-  const id = `${path} ${sql}`;
-  const key = idempotencyKeys.get(id) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
-  idempotencyKeys.set(id, key);
+  const isRetry = unresolvedWrite?.path === path && unresolvedWrite.sql === sql;
+  const key = isRetry ? unresolvedWrite.key : crypto.getRandomValues(new Uint32Array(4)).join("-");
+  unresolvedWrite = { path, sql, key };
   const body = { statements: [{ sql }], idempotency_key: key };
   try {
     const response = await sendRequest("POST", `${path}/execute`, body);
-    idempotencyKeys.delete(id);
+    unresolvedWrite = null;
     return response;
   } catch (error) {
     if (error instanceof TypeError || ["STORAGE_FAILURE", "INTERNAL_ERROR"].includes(error.code)) {
@@ -161,7 +171,7 @@ async function executeWrite(write) {
 
 function changePage(step) {
   const pageIndex = Math.max(0, currentRequest.pageIndex + step);
-  currentRequest = { ...currentRequest, pageIndex };
+  replaceRequest({ ...currentRequest, pageIndex });
   getElement("result").scrollTop = 0;
   return watchQuery(currentRequest);
 }
@@ -173,6 +183,7 @@ handleSubmit("sql-form", "sql-error", (event) => {
 });
 getElement("previous-page").addEventListener("click", () => changePage(-1));
 getElement("next-page").addEventListener("click", () => changePage(1));
+getElement("sql").addEventListener("input", () => (unresolvedWrite = null));
 getElement("sql").addEventListener("keydown", (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
     getElement("query").click();
