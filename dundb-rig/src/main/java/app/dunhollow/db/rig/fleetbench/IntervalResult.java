@@ -44,6 +44,7 @@ record IntervalResult(
       long unfinishedCount,
       long refusedCount,
       long servedCount,
+      long withinBudgetCount,
       double p50Millis,
       double p90Millis,
       double p99Millis,
@@ -188,6 +189,10 @@ record IntervalResult(
             operation.p90Millis(),
             operation.p99Millis(),
             operation.maxMillis());
+    if (operation.kind() == OperationKind.JOIN) {
+      double percent = 100.0 * operation.withinBudgetCount() / operation.startedCount();
+      line += String.format(Locale.ROOT, "; %.1f%% within budget", percent);
+    }
     return operation.unfinishedCount() == 0
         ? line
         : String.format(
@@ -215,6 +220,7 @@ record IntervalResult(
         histogram.countUnfinished(),
         histogram.refusedCount,
         histogram.servedCount,
+        histogram.withinBudgetCount,
         histogram.computePercentileMillis(50),
         histogram.computePercentileMillis(90),
         histogram.computePercentileMillis(99),

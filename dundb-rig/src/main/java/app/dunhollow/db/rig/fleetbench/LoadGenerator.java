@@ -46,7 +46,7 @@ final class LoadGenerator implements AutoCloseable {
   LoadGenerator(MachineOptions machine, PopulationOptions options, int hostCount) {
     this.machine = machine;
     this.options = options;
-    conditions = new LinkConditions(options.delayMillis);
+    conditions = new LinkConditions(options.delayMillis, options.downlinkMegabits);
     int concurrency = Math.max(1, SETUP_CONCURRENCY_PER_HOST * hostCount / countAllShards());
     while (machine.runsLoad() && shards.size() < machine.threadCount) {
       long seed = new SplittableRandom(options.seed).split().nextLong() + getPart(shards.size());

@@ -15,6 +15,9 @@ public final class Histogram {
   public long startedCount;
   public long refusedCount;
 
+  /** The operations that have a budget, and ended within it without a refusal. */
+  public long withinBudgetCount;
+
   /** The operations that ended in this interval, also after a refusal, wherever they started. */
   public long servedCount;
 
@@ -29,6 +32,7 @@ public final class Histogram {
   public void addAll(Histogram other) {
     startedCount += other.startedCount;
     refusedCount += other.refusedCount;
+    withinBudgetCount += other.withinBudgetCount;
     servedCount += other.servedCount;
     other.countsByBucket.forEach((bucket, count) -> countsByBucket.merge(bucket, count, Long::sum));
   }

@@ -37,6 +37,13 @@ public final class OperationLog {
       histogram.startedCount--;
     }
 
+    void finish(long endNanos, double budgetMillis) {
+      finish(endNanos);
+      if (!refused && (endNanos - scheduledNanos) / 1e6 <= budgetMillis) {
+        histogram.withinBudgetCount++;
+      }
+    }
+
     public void finish(long endNanos) {
       getHistogram(kind, endNanos).servedCount++;
       if (!refused && endNanos - scheduledNanos <= timeoutNanos) {

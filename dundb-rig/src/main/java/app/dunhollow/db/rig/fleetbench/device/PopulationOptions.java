@@ -45,6 +45,11 @@ public final class PopulationOptions {
   @Option(names = "--delay-ms", description = "One-way delay between a load device and a host.")
   public int delayMillis;
 
+  @Option(
+      names = "--down-mbit",
+      description = "Each load device's downlink, or 0 for no limit. Its uplink has a quarter.")
+  public int downlinkMegabits;
+
   @Option(names = "--seed", description = "Seed of the groups and of the load.")
   public long seed = 1;
 
@@ -55,6 +60,7 @@ public final class PopulationOptions {
     requireAtLeast("--group-bytes", groupBytes, 0);
     requireAtLeast("--member-commits", memberCommitCount, 0);
     requireAtLeast("--delay-ms", delayMillis, 0);
+    requireAtLeast("--down-mbit", downlinkMegabits, 0);
     checkPercent("--joined-percent", joinedPercent);
     checkPercent("--tcp-percent", tcpPercent);
     checkPercent("--no-backoff-percent", noBackoffPercent);

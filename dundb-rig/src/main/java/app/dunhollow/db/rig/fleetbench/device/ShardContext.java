@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 final class ShardContext {
   final ShardLoop loop;
   final ShardSockets sockets;
+  final LinkConditions conditions;
   final PopulationOptions options;
   final Random random;
   final Environment environment;
@@ -33,6 +34,7 @@ final class ShardContext {
       long seed,
       Consumer<String> failureHandler) {
     this.loop = loop;
+    this.conditions = conditions;
     this.options = options;
     this.failureHandler = failureHandler;
     sockets = new ShardSockets(loop, conditions);

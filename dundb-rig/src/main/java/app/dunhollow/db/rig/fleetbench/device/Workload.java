@@ -127,7 +127,7 @@ final class Workload {
         join,
         () -> {
           long nowNanos = System.nanoTime();
-          join.finish(nowNanos);
+          join.finish(nowNanos, context.conditions.computeJoinBudgetMillis(group.contentBytes));
           OperationLog.Operation write =
               context.operations.startOperation(OperationKind.FIRST_WRITE, nowNanos, timeoutMillis);
           timeout.cancel();

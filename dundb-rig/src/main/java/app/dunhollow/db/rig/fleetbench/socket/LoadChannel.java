@@ -5,6 +5,7 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A channel from a load device to a host, across the link of {@link LinkConditions}. */
@@ -15,6 +16,8 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   private final ShardSockets sockets;
   private final Server server;
   private final boolean reliable;
+  private final LinkQueue uplink;
+  private final LinkQueue downlink;
   private final PacketListener listener;
   private @Nullable Flow flow;
 
@@ -28,13 +31,17 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
       int sourceAddress,
       Server server,
       boolean reliable,
+      LinkQueue uplink,
+      LinkQueue downlink,
       PacketListener listener) {
     this.sockets = sockets;
     this.server = server;
     this.reliable = reliable;
+    this.uplink = uplink;
+    this.downlink = downlink;
     this.listener = listener;
     if (reliable) {
-      transmitEvent(() -> openConnection(sourceAddress));
+      transmitEvent(uplink, 0, () -> openConnection(sourceAddress));
     } else {
       flow = sockets.datagrams.openFlow(sourceAddress, server, this::onPacket);
       sockets.loop.execute(() -> listener.onOpen(this));
@@ -45,8 +52,10 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   public void sendPacket(byte[] packet) {
     sockets.counts.sentPacketCount++;
     sockets.counts.sentBytes += packet.length;
-    if (!closed && !drawLoss()) {
+    if (!closed) {
       transmitEvent(
+          uplink,
+          packet.length,
           () -> {
             if (flow != null) {
               flow.sendPacket(packet);
@@ -86,6 +95,8 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
       stalledEvents.clear();
     }
     transmitEvent(
+        uplink,
+        0,
         () -> {
           if (flow != null) {
             flow.close();
@@ -96,6 +107,7 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   @Override
   public void onConnect() {
     receiveEvent(
+        0,
         () -> {
           listener.onConnect(this);
           listener.onOpen(this);
@@ -106,14 +118,12 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   public void onPacket(byte[] packet) {
     sockets.counts.receivedPacketCount++;
     sockets.counts.receivedBytes += packet.length;
-    if (!drawLoss()) {
-      receiveEvent(() -> listener.onPacket(this, packet));
-    }
+    receiveEvent(packet.length, () -> listener.onPacket(this, packet));
   }
 
   @Override
   public void onClose(String reason) {
-    receiveEvent(() -> listener.onClose(this, reason));
+    receiveEvent(0, () -> listener.onClose(this, reason));
   }
 
   private void openConnection(int sourceAddress) {
@@ -125,13 +135,10 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
     }
   }
 
-  private boolean drawLoss() {
-    double loss = reliable ? 0 : sockets.conditions.getLoss(server.address());
-    return loss > 0 && ThreadLocalRandom.current().nextDouble() < loss;
-  }
-
-  private void receiveEvent(Runnable event) {
+  private void receiveEvent(int byteCount, Runnable event) {
     transmitEvent(
+        downlink,
+        byteCount,
         () -> {
           if (!closed) {
             event.run();
@@ -139,13 +146,21 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
         });
   }
 
-  private void transmitEvent(Runnable event) {
-    int delayMillis = sockets.conditions.getDelayMillis();
-    if (delayMillis == 0) {
+  /** Runs {@code event} at the other end of the link, unless it is a datagram that is lost. */
+  private void transmitEvent(LinkQueue queue, int byteCount, Runnable event) {
+    boolean lossless = reliable || byteCount == 0;
+    double loss = lossless ? 0 : sockets.conditions.getLoss(server.address());
+    long nowNanos = System.nanoTime();
+    long queueNanos = queue.queuePacket(nowNanos, byteCount, lossless);
+    if (queueNanos < 0 || (loss > 0 && ThreadLocalRandom.current().nextDouble() < loss)) {
+      return;
+    }
+    long delayNanos =
+        queueNanos + TimeUnit.MILLISECONDS.toNanos(sockets.conditions.getDelayMillis());
+    if (delayNanos == 0) {
       deliverEvent(event);
     } else {
-      // The timer rounds up.
-      sockets.loop.schedule(delayMillis - 1L, () -> deliverEvent(event));
+      sockets.loop.scheduleAt(nowNanos + delayNanos, () -> deliverEvent(event));
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -92,6 +93,11 @@ public final class ShardLoop implements Scheduler, AutoCloseable {
   public Cancellable schedule(long delayMillis, Runnable task) {
     // Rounds up, because a timer must not run early.
     return timers.addTimer(Clock.SYSTEM.getMonotonicMillis() + delayMillis + 1, task);
+  }
+
+  /** Runs {@code task} in the millisecond of {@code nanos}, a value of {@link System#nanoTime}. */
+  void scheduleAt(long nanos, Runnable task) {
+    timers.addTimer(TimeUnit.NANOSECONDS.toMillis(nanos), task);
   }
 
   /** Returns the longest time between two polls since the previous call. */

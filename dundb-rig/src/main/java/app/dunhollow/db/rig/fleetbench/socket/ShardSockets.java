@@ -45,6 +45,8 @@ public final class ShardSockets {
   private final class DeviceNetwork implements PacketNetwork, ChannelDialer {
     private final int deviceNumber;
     private final boolean supportsDatagrams;
+    private final LinkQueue uplink = conditions.createUplink();
+    private final LinkQueue downlink = conditions.createDownlink();
 
     DeviceNetwork(int deviceNumber, boolean supportsDatagrams) {
       this.deviceNumber = deviceNumber;
@@ -64,6 +66,8 @@ public final class ShardSockets {
           server.selectSourceAddress(deviceNumber),
           server,
           protocol == Protocol.STREAM,
+          uplink,
+          downlink,
           listener);
     }
 

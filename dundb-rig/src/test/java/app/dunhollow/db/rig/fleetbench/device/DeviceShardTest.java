@@ -43,7 +43,7 @@ class DeviceShardTest {
   private final Random random = new Random(1);
   private final List<Host> hosts = new ArrayList<>();
   private final Queue<String> failures = new ConcurrentLinkedQueue<>();
-  private final LinkConditions conditions = new LinkConditions(2);
+  private final LinkConditions conditions = new LinkConditions(2, 50);
   private final PopulationOptions options = new PopulationOptions();
 
   @AfterEach
