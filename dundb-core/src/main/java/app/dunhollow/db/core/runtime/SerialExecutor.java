@@ -28,6 +28,16 @@ public final class SerialExecutor implements Executor {
   private boolean owned;
   private boolean drainRequested;
 
+  /** Set from {@link #suspend} until {@link #resume}. */
+  private boolean suspended;
+
+  /**
+   * Whether the task that called {@link #suspend} has ended, so that no thread drains the queue.
+   */
+  private boolean awaitingResume;
+
+  private @Nullable Runnable continuation;
+
   // Allocated in advance, so that an OutOfMemoryError cannot leave the executor without an owner to
   // release it.
   private final Runnable turnRequest = this::requestTurn;
@@ -126,6 +136,27 @@ public final class SerialExecutor implements Executor {
     }
   }
 
+  /**
+   * Extends the ownership of the running task, without its thread, until {@link #resume}. Call it
+   * only from a task of {@link #execute}.
+   */
+  public synchronized void suspend() {
+    suspended = true;
+  }
+
+  /** Ends {@link #suspend}, and runs {@code task} before any other task or owner. Any thread. */
+  public void resume(Runnable task) {
+    synchronized (this) {
+      suspended = false;
+      continuation = task;
+      if (!awaitingResume) {
+        return;
+      }
+      awaitingResume = false;
+    }
+    passToQueue();
+  }
+
   public Scheduler getScheduler() {
     return scheduler;
   }
@@ -198,15 +229,33 @@ public final class SerialExecutor implements Executor {
         task.run();
       }
     } finally {
-      release();
-      if (renewDrainRequest()) {
-        submitToScheduler(turnRequest);
+      endTurn();
+    }
+  }
+
+  private void endTurn() {
+    boolean resumed;
+    synchronized (this) {
+      if (suspended) {
+        awaitingResume = true;
+        return;
       }
+      resumed = continuation != null;
+    }
+    if (resumed) {
+      passToQueue();
+      return;
+    }
+    release();
+    if (renewDrainRequest()) {
+      submitToScheduler(turnRequest);
     }
   }
 
   private synchronized @Nullable Runnable pollTask() {
-    return tasks.poll();
+    Runnable task = continuation;
+    continuation = null;
+    return task != null || suspended ? task : tasks.poll();
   }
 
   private synchronized boolean renewDrainRequest() {

@@ -5,6 +5,7 @@ import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,21 @@ public interface GroupStore {
    */
   default void commitWithoutSync(SortedMap<ByteString, ByteString> changes) {
     commit(changes);
+  }
+
+  /** Returns whether {@link #beginCommit} returns before its write. */
+  default boolean commitsAsynchronously() {
+    return false;
+  }
+
+  /**
+   * Like {@link #commit}, but passes its failure or null to {@code callback}, on any thread. No
+   * other method may be called until then.
+   */
+  default void beginCommit(
+      SortedMap<ByteString, ByteString> changes, Consumer<@Nullable RuntimeException> callback) {
+    commit(changes);
+    callback.accept(null);
   }
 
   /** Returns whether there are row changes that only a {@link #commit} makes durable. */

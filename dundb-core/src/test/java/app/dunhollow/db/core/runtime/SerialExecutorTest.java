@@ -56,4 +56,28 @@ class SerialExecutorTest {
 
     assertThat(events).containsExactly("kept");
   }
+
+  @Test
+  void continuationOfASuspendedTaskPrecedesAllOtherTasksAndOwners() {
+    VirtualScheduler scheduler = new VirtualScheduler();
+    SerialExecutor executor = new SerialExecutor(scheduler);
+    List<String> events = new ArrayList<>();
+    executor.execute(executor::suspend);
+    executor.execute(
+        () -> {
+          events.add("second");
+          executor.suspend();
+          executor.resume(() -> events.add("early continuation"));
+        });
+    executor.execute(() -> events.add("third"));
+    scheduler.advanceTime(10);
+    assertThat(events).isEmpty();
+    assertThat(executor.tryAcquire()).isFalse();
+
+    executor.resume(() -> events.add("continuation"));
+    scheduler.advanceTime(10);
+
+    assertThat(events).containsExactly("continuation", "second", "early continuation", "third");
+    assertThat(executor.tryAcquire()).isTrue();
+  }
 }

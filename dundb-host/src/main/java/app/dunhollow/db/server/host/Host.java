@@ -27,8 +27,9 @@ import java.util.concurrent.CompletableFuture;
 public final class Host implements MeterBinder, AutoCloseable {
   static final int DATA_FORMAT_VERSION = 1;
 
-  /** A commit blocks its worker until the fsync, so this is also the largest fsync batch. */
-  private static final int WORKER_COUNT = 64;
+  /** More than one per core, because a read that misses the caches blocks its worker. */
+  private static final int MAX_WORKER_COUNT =
+      Math.max(16, 4 * Runtime.getRuntime().availableProcessors());
 
   /** A refill keeps these threads busy, and must leave a core to the network threads. */
   private static final int BACKGROUND_THREAD_COUNT =
@@ -40,7 +41,7 @@ public final class Host implements MeterBinder, AutoCloseable {
   private final SocketTransport transport;
   private final HostService service;
   private final long lossMillis;
-  private final ThreadPoolScheduler scheduler;
+  private final WorkerPool scheduler;
 
   /**
    * Starts a host.
@@ -66,8 +67,10 @@ public final class Host implements MeterBinder, AutoCloseable {
       long startMillis = Clock.SYSTEM.getWallMillis();
       lossMillis = RestoreDetector.readLossMillis(storageDirectory, startMillis, startMillis);
       resources.addResource(() -> RestoreDetector.recordStop(storageDirectory));
-      scheduler = new ThreadPoolScheduler(WORKER_COUNT, BACKGROUND_THREAD_COUNT);
+      scheduler = new WorkerPool(MAX_WORKER_COUNT, BACKGROUND_THREAD_COUNT);
       resources.addResource(scheduler);
+      ThreadPoolScheduler writer = new ThreadPoolScheduler(1);
+      resources.addResource(writer);
       transport = transportBuilder.throttleAccepts(scheduler::getQueueDepth).open();
       resources.addResource(transport);
       Environment environment = Environment.forProduction(scheduler);
@@ -80,6 +83,7 @@ public final class Host implements MeterBinder, AutoCloseable {
                   .withFeatures(options.features()),
               hostList,
               storage,
+              writer,
               listFiles::saveList);
       resources.addResource(() -> service.closeReplicas().join());
       resources.addResource(network);

@@ -3,6 +3,7 @@ package app.dunhollow.db.server.host;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
@@ -34,12 +35,27 @@ public final class HostService implements MeterBinder {
    */
   public HostService(
       Machine machine, HostList hostList, HostStorage storage, Consumer<HostList> saveHostList) {
+    this(machine, hostList, storage, machine.environment().scheduler(), saveHostList);
+  }
+
+  /** {@code writer} runs the {@link GroupCommitter}. */
+  HostService(
+      Machine machine,
+      HostList hostList,
+      HostStorage storage,
+      Scheduler writer,
+      Consumer<HostList> saveHostList) {
     MachineId self = machine.identity().getId();
 
     policy = new FleetPolicy(hostList, machine.environment(), machine.features());
     policy.startPauseDetection();
     SerialExecutor executor = new SerialExecutor(machine.environment().scheduler());
-    groups = new HostedGroups(machine, policy, storage::getStore);
+    groups =
+        new HostedGroups(
+            machine,
+            policy,
+            storage::getStore,
+            new GroupCommitter(storage, writer, machine.environment().clock()));
     shedder = new LoadShedder(machine.environment(), groups, policy::isAwaitingRepair);
     peers = new FleetPeers(machine, policy, executor, saveHostList);
     maintenance =

@@ -1,6 +1,7 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -36,6 +37,23 @@ public interface HostStorage extends StorageEngine {
    * erasure returns or fails.
    */
   void setDigestListener(Consumer<GroupId> listener);
+
+  /** The changes of one group. {@code store} is a result of {@link #getStore}. */
+  record Write(GroupStore store, SortedMap<ByteString, ByteString> changes) {}
+
+  /**
+   * Commits {@code writes}, which belong to different groups, each atomically. With {@code sync} it
+   * returns after an fsync. After a failure, any of them may have been stored.
+   */
+  default void commitBatch(List<Write> writes, boolean sync) {
+    for (Write write : writes) {
+      if (sync) {
+        write.store().commit(write.changes());
+      } else {
+        write.store().commitWithoutSync(write.changes());
+      }
+    }
+  }
 
   /** Durably deletes every key of {@code groupId}. Its earlier stores must not be used again. */
   void eraseGroup(GroupId groupId);

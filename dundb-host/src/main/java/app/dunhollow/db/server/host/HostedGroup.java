@@ -16,6 +16,7 @@ import com.google.protobuf.ByteString;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A loaded group of {@link HostedGroups}. Its state is confined to the replica's executor. */
@@ -116,23 +117,58 @@ final class HostedGroup implements ReplicaListener {
 
     @Override
     public void commit(SortedMap<ByteString, ByteString> changes) {
-
-      ByteString digest = computeDigest();
-      SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
-      if (!digest.equals(storedDigest)) {
-        allChanges.put(HostStorage.DIGEST_KEY, digest);
-      }
       try {
-        if (changes.keySet().stream().allMatch(RecordType::isExpendable)) {
-          store.commitWithoutSync(allChanges);
+        if (needsSync(changes)) {
+          store.commit(addDigest(changes));
         } else {
-          store.commit(allChanges);
+          store.commitWithoutSync(addDigest(changes));
         }
       } catch (StorageException e) {
-        owner.getListener().onCommitFailed(groupId);
+        recordFailure();
         throw e;
       }
+    }
+
+    @Override
+    public boolean commitsAsynchronously() {
+      return true;
+    }
+
+    @Override
+    public void beginCommit(
+        SortedMap<ByteString, ByteString> changes, Consumer<@Nullable RuntimeException> callback) {
+      boolean sync = needsSync(changes);
+      owner
+          .getCommitter()
+          .submitCommit(
+              new HostStorage.Write(store, addDigest(changes)),
+              sync,
+              failure -> {
+                if (failure != null) {
+                  recordFailure();
+                }
+                callback.accept(failure);
+              });
+    }
+
+    private static boolean needsSync(SortedMap<ByteString, ByteString> changes) {
+      return !changes.keySet().stream().allMatch(RecordType::isExpendable);
+    }
+
+    private SortedMap<ByteString, ByteString> addDigest(SortedMap<ByteString, ByteString> changes) {
+      ByteString digest = computeDigest();
+      if (digest.equals(storedDigest)) {
+        return changes;
+      }
+      SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
+      allChanges.put(HostStorage.DIGEST_KEY, digest);
       storedDigest = digest;
+      return allChanges;
+    }
+
+    private void recordFailure() {
+      storedDigest = ByteString.EMPTY;
+      owner.getListener().onCommitFailed(groupId);
     }
   }
 }

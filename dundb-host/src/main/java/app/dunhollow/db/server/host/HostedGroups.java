@@ -48,6 +48,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   private final Machine machine;
   private final FleetPolicy policy;
   private final Function<GroupId, GroupStore> getStore;
+  private final GroupCommitter committer;
   private final ReplicaRouter router = new ReplicaRouter(this::getReplicaForStream);
   private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
 
@@ -56,7 +57,12 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
   private volatile Listener listener = new Listener() {};
 
-  HostedGroups(Machine machine, FleetPolicy policy, Function<GroupId, GroupStore> getStore) {
+  HostedGroups(
+      Machine machine,
+      FleetPolicy policy,
+      Function<GroupId, GroupStore> getStore,
+      GroupCommitter committer) {
+    this.committer = committer;
     this.machine = machine;
     this.policy = policy;
     this.getStore = getStore;
@@ -84,6 +90,10 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
   void setListener(Listener newListener) {
     listener = newListener;
+  }
+
+  GroupCommitter getCommitter() {
+    return committer;
   }
 
   Listener getListener() {

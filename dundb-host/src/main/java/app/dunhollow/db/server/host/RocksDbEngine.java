@@ -171,6 +171,28 @@ public final class RocksDbEngine implements HostStorage {
     digestListener = listener;
   }
 
+  @Override
+  public void commitBatch(List<Write> writes, boolean sync) {
+    writeBatch(writes, sync ? syncedWrite : unsyncedWrite);
+  }
+
+  private void writeBatch(List<Write> writes, WriteOptions options) {
+    callDatabase(
+        () -> {
+          int newGroupCount = 0;
+          try (WriteBatch batch = new WriteBatch()) {
+            for (Write write : writes) {
+              newGroupCount += ((Store) write.store()).addChanges(batch, write.changes()) ? 1 : 0;
+            }
+            runWrite(() -> database.write(options, batch));
+          } finally {
+            writes.forEach(write -> ((Store) write.store()).reportDigestChange(write.changes()));
+          }
+          writes.forEach(write -> ((Store) write.store()).listed |= !write.changes().isEmpty());
+          return groupCount.addAndGet(newGroupCount);
+        });
+  }
+
   /** Bypasses the write-ahead log, so that each byte reaches the disk once. */
   @Override
   public void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
@@ -361,6 +383,7 @@ public final class RocksDbEngine implements HostStorage {
     @Override
     public @Nullable ByteString get(ByteString key) {
       byte[] value = callDatabase(() -> database.get(encodeKey(key)));
+      listed |= value != null;
       return value == null ? null : Bytes.wrap(value);
     }
 
@@ -386,12 +409,8 @@ public final class RocksDbEngine implements HostStorage {
     }
 
     private void commitChanges(SortedMap<ByteString, ByteString> changes, WriteOptions options) {
-      try {
-        if (!changes.isEmpty() && callDatabase(() -> writeChanges(changes, options))) {
-          groupCount.incrementAndGet();
-        }
-      } finally {
-        reportDigestChange(changes);
+      if (!changes.isEmpty()) {
+        writeBatch(List.of(new Write(this, changes)), options);
       }
     }
 
@@ -432,24 +451,21 @@ public final class RocksDbEngine implements HostStorage {
     }
 
     /** Returns whether this is the first commit of the group. */
-    private boolean writeChanges(SortedMap<ByteString, ByteString> changes, WriteOptions options)
+    private boolean addChanges(WriteBatch batch, SortedMap<ByteString, ByteString> changes)
         throws RocksDBException {
-      boolean firstCommit = !listed && database.get(groupKey) == null;
-      try (WriteBatch batch = new WriteBatch()) {
-        if (firstCommit) {
-          batch.put(groupKey, new byte[0]);
-        }
-        for (Map.Entry<ByteString, ByteString> change : changes.entrySet()) {
-          byte[] key = encodeKey(change.getKey());
-          if (change.getValue().isEmpty()) {
-            batch.delete(key);
-          } else {
-            batch.put(key, change.getValue().toByteArray());
-          }
-        }
-        runWrite(() -> database.write(options, batch));
+      boolean firstCommit = !listed && !changes.isEmpty() && database.get(groupKey) == null;
+      if (firstCommit) {
+        batch.put(groupKey, new byte[0]);
       }
-      listed = true;
+      for (Map.Entry<ByteString, ByteString> change : changes.entrySet()) {
+        byte[] key = encodeKey(change.getKey());
+        if (change.getValue().isEmpty()) {
+          batch.delete(key);
+        } else {
+          batch.put(key, change.getValue().toByteArray());
+        }
+      }
+
       return firstCommit;
     }
   }

@@ -27,6 +27,7 @@ final class MemoryHostStorage implements HostStorage {
 
   final Set<GroupId> unflushedGroupIds = new HashSet<>();
   int flushCount;
+  int syncCount;
   boolean full;
   boolean flushFailing;
 
@@ -75,6 +76,12 @@ final class MemoryHostStorage implements HostStorage {
       throw StorageException.forFailure("The test disk fails a read", null);
     }
     return HostStorage.super.findDigest(groupId);
+  }
+
+  @Override
+  public void commitBatch(List<Write> writes, boolean sync) {
+    HostStorage.super.commitBatch(writes, sync);
+    syncCount += sync ? 1 : 0;
   }
 
   @Override

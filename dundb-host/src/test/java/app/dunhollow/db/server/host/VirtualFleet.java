@@ -197,6 +197,7 @@ final class VirtualFleet {
     final OffsetClock clock = new OffsetClock(scheduler);
     private ProcessScheduler process;
     private ProcessScheduler linkProcess;
+    private ProcessScheduler writer;
 
     VirtualHost(String stableId) {
       Address address = Address.parse("machine-" + createdHostCount++ + ":1");
@@ -207,6 +208,7 @@ final class VirtualFleet {
       transport = network.attach(key.getId(), entry.endpoint().addresses());
       process = new ProcessScheduler();
       linkProcess = new ProcessScheduler();
+      writer = new ProcessScheduler();
       transport.setEventExecutor(linkProcess::runTask);
       Environment processEnvironment = new Environment(clock, random, process);
       Machine machine =
@@ -214,13 +216,15 @@ final class VirtualFleet {
               key,
               processEnvironment,
               transport.startProcess(key, new Environment(clock, random, linkProcess)));
-      service = new HostService(machine.withFeatures(features), hostList, storage, list -> {});
+      service =
+          new HostService(machine.withFeatures(features), hostList, storage, writer, list -> {});
       meters = new SimpleMeterRegistry();
       service.bindTo(meters);
     }
 
     void kill() {
       process.killed = true;
+      writer.killed = true;
       storage.discardUnflushed();
       transport.killProcess();
       linkProcess.killed = true;
@@ -234,12 +238,18 @@ final class VirtualFleet {
 
     void setPaused(boolean paused) {
       linkProcess.setPaused(paused);
+      writer.setPaused(paused);
       process.setPaused(paused);
     }
 
     /** Pauses all but the link layer, so that every stream survives. */
     void setWorkersPaused(boolean paused) {
       process.setPaused(paused);
+    }
+
+    /** Stops the writes to the disk, but no read. */
+    void setWriterPaused(boolean paused) {
+      writer.setPaused(paused);
     }
 
     /** Delays every task of the workers, like a saturated disk. */

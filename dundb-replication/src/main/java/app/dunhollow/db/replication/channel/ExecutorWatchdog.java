@@ -2,9 +2,11 @@ package app.dunhollow.db.replication.channel;
 
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.Machine;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes tasks to a group's executor, and detects when that completes none, as during an open
@@ -14,7 +16,10 @@ import java.util.function.Consumer;
 public final class ExecutorWatchdog implements Executor {
   private static final long TIMEOUT_MILLIS = 2_000;
 
-  private final Executor executor;
+  /** The checks of all groups run at multiples of this, and so share their wake-ups. */
+  private static final long CHECK_GRANULARITY_MILLIS = 50;
+
+  private final SerialExecutor executor;
   private final Clock clock;
   private final Scheduler networkScheduler;
   private final Consumer<Boolean> onBlockedChanged;
@@ -24,7 +29,8 @@ public final class ExecutorWatchdog implements Executor {
   private boolean blocked;
 
   /** {@code onBlockedChanged} is called on any thread, and must not block. */
-  public ExecutorWatchdog(Executor executor, Machine machine, Consumer<Boolean> onBlockedChanged) {
+  public ExecutorWatchdog(
+      SerialExecutor executor, Machine machine, Consumer<Boolean> onBlockedChanged) {
     this.executor = executor;
     this.onBlockedChanged = onBlockedChanged;
     clock = machine.environment().clock();
@@ -35,14 +41,36 @@ public final class ExecutorWatchdog implements Executor {
   @Override
   public void execute(Runnable task) {
     recordQueuedTask();
-    executor.execute(
-        () -> {
-          try {
-            task.run();
-          } finally {
-            recordCompletedTask();
-          }
-        });
+    executor.execute(() -> runTask(task));
+  }
+
+  /**
+   * Calls {@code operation}, and runs no other task until {@code continuation} has handled the
+   * failure or null that the operation passes to its argument. Call it only from a task.
+   */
+  public void awaitOperation(
+      Consumer<Consumer<@Nullable RuntimeException>> operation,
+      Consumer<@Nullable RuntimeException> continuation) {
+    recordQueuedTask();
+    executor.suspend();
+    boolean started = false;
+    try {
+      operation.accept(
+          failure -> executor.resume(() -> runTask(() -> continuation.accept(failure))));
+      started = true;
+    } finally {
+      if (!started) {
+        executor.resume(this::recordCompletedTask);
+      }
+    }
+  }
+
+  private void runTask(Runnable task) {
+    try {
+      task.run();
+    } finally {
+      recordCompletedTask();
+    }
   }
 
   private synchronized void recordQueuedTask() {
@@ -70,7 +98,9 @@ public final class ExecutorWatchdog implements Executor {
 
   private void scheduleCheck(long delayMillis) {
     checkScheduled = true;
-    networkScheduler.schedule(delayMillis, this::checkProgress);
+    long roundingMillis =
+        Math.floorMod(-clock.getMonotonicMillis() - delayMillis, CHECK_GRANULARITY_MILLIS);
+    networkScheduler.schedule(delayMillis + roundingMillis, this::checkProgress);
   }
 
   private synchronized void checkProgress() {

@@ -129,11 +129,22 @@ final class CommitLoop {
   }
 
   void flush() {
+    flush(/* asynchronous= */ false);
+  }
+
+  /** An {@code asynchronous} flush must be the last step of a task of the executor. */
+  private void flush(boolean asynchronous) {
     SyncEngine currentEngine = loadEngine();
     try {
       currentEngine.channels.setExchangeNumber(exchangeNumber.get());
       currentEngine.prepareCommit();
       ReplicaState state = currentEngine.getState();
+      if (asynchronous && state.getStore().hasChanges()) {
+        watchdog.awaitOperation(
+            state.getLog()::beginCommit,
+            failure -> runGuarded(() -> finishFlush(currentEngine, failure)));
+        return;
+      }
       if (state.getStore().hasChanges()
           || store.hasUncommittedRows()
           || !state.getUnsignedCommits().isEmpty()) {
@@ -143,6 +154,13 @@ final class CommitLoop {
       throw discardUnflushed(e);
     } catch (Error e) {
       throw discardAfterError(e);
+    }
+    finishFlush(currentEngine, null);
+  }
+
+  private void finishFlush(SyncEngine currentEngine, @Nullable RuntimeException commitFailure) {
+    if (commitFailure != null) {
+      throw discardUnflushed(commitFailure);
     }
     CompletableFuture<Void> flushed = nextFlush;
     nextFlush = null;
@@ -403,7 +421,7 @@ final class CommitLoop {
           () -> {
             if (flushQueued) {
               flushQueued = false;
-              runGuarded(this::flush);
+              runGuarded(() -> flush(store.commitsAsynchronously()));
             }
           });
       flushQueued = true;

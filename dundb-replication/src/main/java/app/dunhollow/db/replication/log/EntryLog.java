@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -295,6 +296,13 @@ public final class EntryLog {
     ancestry.saveBranches(lastRecord);
     store.commit();
     durableEnd = getEnd();
+  }
+
+  /** Like {@link #commit}, by {@link RecordStore#beginCommit}. */
+  public void beginCommit(Consumer<@Nullable RuntimeException> callback) {
+    ancestry.saveBranches(lastRecord);
+    durableEnd = getEnd();
+    store.beginCommit(callback);
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.zip.CRC32;
@@ -191,6 +192,14 @@ public final class RecordStore {
     store.commit(changes);
     changes = new TreeMap<>(Bytes.ORDER);
     hasChanges = false;
+  }
+
+  /** Like {@link #commit}, by {@link GroupStore#beginCommit}. A failure voids this object. */
+  public void beginCommit(Consumer<@Nullable RuntimeException> callback) {
+    SortedMap<ByteString, ByteString> committed = changes;
+    changes = new TreeMap<>(Bytes.ORDER);
+    hasChanges = false;
+    store.beginCommit(committed, callback);
   }
 
   /**

@@ -1,0 +1,60 @@
+package app.dunhollow.db.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class GroupCommitterTest {
+  private final VirtualFleet fleet = new VirtualFleet(1);
+  private final VirtualFleet.VirtualHost host = fleet.hosts.get(0);
+
+  @Test
+  void commitsOfManyGroupsShareOneFsyncAndAreConfirmedOnlyAfterIt() {
+    List<VirtualDevice> devices = fleet.foundOfflineGroups(100);
+    devices.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(5_000);
+    host.setWriterPaused(true);
+    devices.forEach(device -> device.writeText("second"));
+    fleet.scheduler.advanceTime(500);
+    assertThat(devices).noneMatch(device -> device.replica.getStatus().replicated());
+    int syncCount = host.storage.syncCount;
+
+    host.setWriterPaused(false);
+    devices.forEach(VirtualDevice::awaitReplicated);
+
+    assertThat(host.storage.syncCount).isEqualTo(syncCount + 1);
+  }
+
+  @Test
+  void hungWriteBlocksOnlyItsOwnGroup() {
+    List<VirtualDevice> devices = fleet.foundOfflineGroups(2);
+    VirtualDevice writer = devices.get(0);
+    VirtualDevice reader = devices.get(1);
+    writer.start();
+    fleet.waitUntil(() -> writer.replica.getStatus().caughtUp());
+    host.setWriterPaused(true);
+    writer.writeText("second");
+    fleet.waitUntil(() -> writer.replica.getStatus().connectedPeerCount() == 0);
+
+    reader.start();
+    fleet.waitUntil(() -> reader.replica.getStatus().caughtUp());
+    host.setWriterPaused(false);
+    writer.awaitReplicated();
+  }
+
+  @Test
+  void failedBatchConfirmsNoCommit() {
+    List<VirtualDevice> devices = fleet.foundOfflineGroups(3);
+    devices.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(5_000);
+    host.storage.full = true;
+    devices.forEach(device -> device.writeText("second"));
+    fleet.scheduler.advanceTime(5_000);
+    assertThat(devices).noneMatch(device -> device.replica.getStatus().replicated());
+
+    host.storage.full = false;
+    devices.forEach(VirtualDevice::awaitReplicated);
+    assertThat(devices.get(0).startJoiner().awaitWritable().texts).contains("second");
+  }
+}
