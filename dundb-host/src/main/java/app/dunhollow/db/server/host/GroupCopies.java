@@ -108,16 +108,8 @@ final class GroupCopies {
   private static void appendEntries(ReplicaState state, MachineId source, GroupCopy copy) {
     EntryValidator validator = new EntryValidator(state, source);
     for (Entry entry : validator.authenticateEntries(copy.getEntriesList())) {
-      checkInput(
-          state.getAncestry().holdsParents(entry)
-              && !state.getAncestry().containsEntry(entry.getId()),
-          "Entry is repeated, or follows a gap in its chain");
-      checkInput(entry.getPartBytes() == 0, "Copy has a split commit");
-      if (entry.isControl()) {
-        validator.checkControlRecord(entry, state.getMembership());
-      } else {
-        checkAuthor(state, entry.getAuthor(), entry.needsAdmin(), source);
-      }
+      checkInput(!state.getAncestry().containsEntry(entry.getId()), "Entry is repeated");
+      validator.checkCopiedEntry(entry);
       state.appendReceivedEntry(entry);
     }
   }
@@ -128,7 +120,9 @@ final class GroupCopies {
             state.getGroupId(),
             RefusedInputException.parseInput(SignedManifest.parser(), copy.getManifest()));
     checkInput(manifest.hasValidSignature(), "Snapshot has an invalid signature");
-    checkAuthor(state, manifest.getAuthor(), false, source);
+    EntryValidator.checkAccepted(
+        state.getMembership().acceptsCommit(manifest.getAuthor(), false, source),
+        manifest.getAuthor());
     checkInput(state.getAncestry().containsAll(manifest.getFrontier()), "Snapshot lacks entries");
     StoredSnapshot snapshot = state.getSnapshots().openSnapshot(manifest, /* forLog= */ false);
     for (int index = 0; index < copy.getChunksCount(); index++) {
@@ -136,12 +130,6 @@ final class GroupCopies {
     }
     checkInput(snapshot.isIntact(), "Snapshot lacks chunks");
     state.getSnapshots().markComplete(snapshot, state.getLog());
-  }
-
-  private static void checkAuthor(
-      ReplicaState state, MachineId author, boolean needsAdmin, MachineId source) {
-    EntryValidator.checkAccepted(
-        state.getMembership().acceptsCommit(author, needsAdmin, source), author);
   }
 
   /** An empty store that keeps the changes of its only commit. */

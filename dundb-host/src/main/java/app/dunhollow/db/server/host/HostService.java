@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
+import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +28,8 @@ public final class HostService implements MeterBinder {
   private final Maintenance maintenance;
   private final FleetCallServer callServer;
   private final ReleaseMeters releases = new ReleaseMeters();
+  private final Scheduler scheduler;
+  private final boolean receivesAppends;
 
   /**
    * Starts to accept the streams of {@code machine}.
@@ -49,6 +52,8 @@ public final class HostService implements MeterBinder {
 
     policy = new FleetPolicy(hostList, machine.environment(), machine.features());
     policy.startPauseDetection();
+    scheduler = machine.environment().scheduler();
+    receivesAppends = machine.features().contains(Feature.REPLICATION_STREAM);
     SerialExecutor executor = new SerialExecutor(machine.environment().scheduler());
     groups =
         new HostedGroups(
@@ -100,6 +105,7 @@ public final class HostService implements MeterBinder {
     new MaintenanceMeters(maintenance).bindTo(registry);
     shedder.bindTo(registry);
     releases.bindTo(registry);
+    groups.getSender().bindTo(registry);
   }
 
   private StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
@@ -113,6 +119,9 @@ public final class HostService implements MeterBinder {
       }
       // A stream from a host continues work that the fleet has already accepted.
       return (fromHost ? groups : shedder).acceptStream(stream, openingMessage);
+    }
+    if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
+      return new ReplicationReceiver(stream, groups, scheduler);
     }
     return callServer.acceptStream(stream, openingMessage);
   }

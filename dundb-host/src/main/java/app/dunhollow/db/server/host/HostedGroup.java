@@ -24,6 +24,7 @@ final class HostedGroup implements ReplicaListener {
   private final HostedGroups owner;
   private final MachineId self;
   private final GroupId groupId;
+  private final GroupForwarder forwarder;
   private final Replica replica;
 
   /** False for a group id that only a stranger has named. */
@@ -42,7 +43,13 @@ final class HostedGroup implements ReplicaListener {
     this.owner = owner;
     this.self = machine.identity().getId();
     this.groupId = groupId;
-    replica = Replica.forHost(machine, groupId, new DigestingStore(store), policy, this);
+    forwarder =
+        new GroupForwarder(
+            groupId,
+            owner.getSender(),
+            task -> getReplica().tryExecute(task),
+            () -> getReplica().requestPass());
+    replica = Replica.forHost(machine, groupId, new DigestingStore(store), policy, forwarder, this);
   }
 
   Replica getReplica() {
@@ -88,7 +95,7 @@ final class HostedGroup implements ReplicaListener {
   }
 
   private void unloadIfIdle() {
-    if (replica.closeIfIdle()) {
+    if (!forwarder.isPending() && replica.closeIfIdle()) {
       owner.removeGroup(groupId, this);
     } else {
       unloadScheduled = false;

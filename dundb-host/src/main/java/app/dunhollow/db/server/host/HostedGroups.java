@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
+import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   private final FleetPolicy policy;
   private final Function<GroupId, GroupStore> getStore;
   private final GroupCommitter committer;
+  private final ReplicationSender sender;
   private final ReplicaRouter router = new ReplicaRouter(this::getReplicaForStream);
   private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
 
@@ -63,6 +66,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
       Function<GroupId, GroupStore> getStore,
       GroupCommitter committer) {
     this.committer = committer;
+    sender = new ReplicationSender(machine, policy);
     this.machine = machine;
     this.policy = policy;
     this.getStore = getStore;
@@ -71,6 +75,22 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   @Override
   public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
     return router.acceptStream(stream, openingMessage);
+  }
+
+  /** Passes to {@code callback}, on any thread, whether the prefix of {@code append} is on disk. */
+  void appendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
+    GroupId groupId = new GroupId(append.getGroupId());
+    Replica replica = getReplicaForStream(groupId);
+    Runnable task =
+        () -> {
+          var unused =
+              replica
+                  .appendFromHost(host, append.getEntriesList(), append.getFrontierHash())
+                  .thenAccept(callback);
+        };
+    if (!replica.tryExecute(task)) {
+      callback.accept(false);
+    }
   }
 
   public int getLoadedGroupCount() {
@@ -94,6 +114,10 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
   GroupCommitter getCommitter() {
     return committer;
+  }
+
+  ReplicationSender getSender() {
+    return sender;
   }
 
   Listener getListener() {

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.engine;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
@@ -11,6 +12,7 @@ import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.EntryForwarder;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
@@ -23,7 +25,10 @@ import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -45,12 +50,15 @@ final class CommitLoop {
   private final GroupStore store;
   private final @Nullable ReplicatedState tables;
   private final @Nullable HostPolicy hostPolicy;
+  private final @Nullable EntryForwarder forwarder;
   private final ReplicaListener listener;
   private final SerialExecutor executor;
   private final ExecutorWatchdog watchdog;
 
-  /** Accepted streams that are queued for the executor; negative once the replica is closed. */
-  private final AtomicInteger queuedStreamCount = new AtomicInteger();
+  /**
+   * The tasks of {@link #tryExecute} that have not started; negative once the replica is closed.
+   */
+  private final AtomicInteger queuedTaskCount = new AtomicInteger();
 
   private final AtomicLong exchangeNumber = new AtomicLong();
   private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
@@ -74,6 +82,7 @@ final class CommitLoop {
       GroupStore store,
       @Nullable ReplicatedState tables,
       @Nullable HostPolicy hostPolicy,
+      @Nullable EntryForwarder forwarder,
       ReplicaListener listener) {
     this.machine = machine;
     selectedMachine = machine;
@@ -81,6 +90,7 @@ final class CommitLoop {
     this.store = store;
     this.tables = tables;
     this.hostPolicy = hostPolicy;
+    this.forwarder = forwarder;
     this.listener = listener;
     spaceProbe = new SpaceProbe(store, machine.environment().clock());
     this.executor = new SerialExecutor(machine.environment().scheduler());
@@ -254,7 +264,7 @@ final class CommitLoop {
 
   boolean closeIfIdle() {
     if ((engine != null && !engine.isIdle())
-        || !queuedStreamCount.compareAndSet(0, Integer.MIN_VALUE)) {
+        || !queuedTaskCount.compareAndSet(0, Integer.MIN_VALUE)) {
       return isClosed();
     }
     close();
@@ -266,27 +276,49 @@ final class CommitLoop {
       engine.saveProgress();
       runGuarded(this::flush);
     }
-    queuedStreamCount.set(Integer.MIN_VALUE / 2);
+    queuedTaskCount.set(Integer.MIN_VALUE / 2);
     stopEngine(createClosedException());
   }
 
   /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
   @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
-    if (queuedStreamCount.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
-      return null;
-    }
     Channel channel = Channel.createUnattached(this::queueEvent);
+    boolean queued =
+        tryExecute(
+            () -> {
+              if (!spaceProbe.isWaiting()) {
+                runEvent(() -> getEngine().acceptStream(channel, stream, opening));
+              }
+              if (engine == null || spaceProbe.isWaiting()) {
+                stream.close();
+              }
+            });
+    return queued ? channel : null;
+  }
+
+  boolean tryExecute(Runnable task) {
+    if (queuedTaskCount.getAndUpdate(count -> count < 0 ? count : count + 1) < 0) {
+      return false;
+    }
     watchdog.execute(
         () -> {
-          queuedStreamCount.decrementAndGet();
-          if (!spaceProbe.isWaiting()) {
-            runEvent(() -> getEngine().acceptStream(channel, stream, opening));
-          }
-          if (engine == null || spaceProbe.isWaiting()) {
-            stream.close();
-          }
+          queuedTaskCount.decrementAndGet();
+          task.run();
         });
-    return channel;
+    return true;
+  }
+
+  CompletableFuture<Boolean> appendFromHost(
+      MachineId host, List<ByteString> entries, ByteString frontierHash) {
+    AtomicBoolean appended = new AtomicBoolean();
+    if (!spaceProbe.isWaiting()) {
+      runEvent(
+          () ->
+              appended.set(((HostEngine) getEngine()).appendFromHost(host, entries, frontierHash)));
+    }
+    return appended.get() && engine != null
+        ? whenFlushed().handle((result, failure) -> failure == null)
+        : CompletableFuture.completedFuture(false);
   }
 
   boolean isLoaded() {
@@ -315,7 +347,7 @@ final class CommitLoop {
         engine =
             hostPolicy == null
                 ? new DeviceEngine(state, this::queueEvent)
-                : new HostEngine(state, hostPolicy, this::queueEvent);
+                : new HostEngine(state, hostPolicy, forwarder, this::queueEvent);
       } catch (CorruptRecordException e) {
         throw StorageException.forDamage(e.getMessage() + ", groupId=" + groupId, e);
       }
@@ -468,7 +500,7 @@ final class CommitLoop {
   }
 
   private boolean isClosed() {
-    return queuedStreamCount.get() < 0;
+    return queuedTaskCount.get() < 0;
   }
 
   private IllegalStateException createClosedException() {

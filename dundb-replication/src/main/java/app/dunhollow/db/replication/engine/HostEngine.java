@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.engine;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.EntryForwarder;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -10,6 +11,7 @@ import app.dunhollow.db.replication.maintenance.LevelReporter;
 import app.dunhollow.db.replication.progress.DeviceSightings;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.topology.HostForwarding;
 import app.dunhollow.db.replication.topology.HostSync;
 import app.dunhollow.db.replication.topology.HostTopology;
 import com.google.protobuf.ByteString;
@@ -17,19 +19,28 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The engine of a host: it serves devices, and keeps the group's other hosts up to date. */
 final class HostEngine extends SyncEngine {
   private final HostPolicy policy;
+  private final HostForwarding forwarding;
   private final HostTopology topology;
 
   /** The value at the latest pass with a deferred request, which may wait for a greater one. */
   private long majorityExchangePosition;
 
-  HostEngine(ReplicaState state, HostPolicy policy, Executor executor) {
+  HostEngine(
+      ReplicaState state,
+      HostPolicy policy,
+      @Nullable EntryForwarder forwarder,
+      Executor executor) {
     super(state, policy, executor);
     this.policy = policy;
     addComponent(new LevelReporter(state, sessions, new DeviceSightings(state, cursors), policy));
+    forwarding =
+        new HostForwarding(
+            state, sessions, cursors, repair, policy, forwarder, snapshotDemand::isMajorityWaiting);
     topology =
         new HostTopology(
             state,
@@ -38,7 +49,7 @@ final class HostEngine extends SyncEngine {
             sessions,
             dials,
             cursors,
-            repair,
+            forwarding,
             dialer,
             policy,
             requireNonNull(catchUp),
@@ -50,6 +61,12 @@ final class HostEngine extends SyncEngine {
   void requestSync() {
     topology.requestSync();
     loop.markTopologyChanged();
+  }
+
+  /** See {@link Replica#appendFromHost}. */
+  boolean appendFromHost(MachineId host, List<ByteString> entries, ByteString frontierHash) {
+    beforeEvent();
+    return forwarding.appendFromHost(host, entries, frontierHash);
   }
 
   /** See {@link Replica#syncWithHosts}. */
@@ -90,6 +107,7 @@ final class HostEngine extends SyncEngine {
       long majorityPosition = topology.getMajorityPosition();
       sessions.forEach(
           session -> session.getConfirmations().recordMajorityPosition(majorityPosition));
+      forwarding.discardReports();
       sendLog(topology.getAwaitedPosition());
       snapshotScheduler.updateSnapshots();
       topology.completeSyncs();

@@ -10,6 +10,7 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.FeatureLevelException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.replication.ConnectedPeer;
+import app.dunhollow.db.replication.EntryForwarder;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.LocalCommit;
@@ -55,10 +56,11 @@ public final class Replica {
       GroupStore store,
       @Nullable ReplicatedState tables,
       @Nullable HostPolicy hostPolicy,
+      @Nullable EntryForwarder forwarder,
       ReplicaListener listener) {
 
     this.groupId = groupId;
-    loop = new CommitLoop(machine, groupId, store, tables, hostPolicy, listener);
+    loop = new CommitLoop(machine, groupId, store, tables, hostPolicy, forwarder, listener);
   }
 
   /** Creates a device's replica without any I/O. */
@@ -68,7 +70,7 @@ public final class Replica {
       GroupStore store,
       ReplicatedState tables,
       ReplicaListener listener) {
-    return new Replica(machine, groupId, store, tables, null, listener);
+    return new Replica(machine, groupId, store, tables, null, null, listener);
   }
 
   /** Creates a host's replica without any I/O. Its first stream loads it. */
@@ -78,7 +80,20 @@ public final class Replica {
       GroupStore store,
       HostPolicy policy,
       ReplicaListener listener) {
-    return new Replica(machine, groupId, store, null, policy, listener);
+    return forHost(machine, groupId, store, policy, null, listener);
+  }
+
+  /**
+   * Creates a host's replica that needs sessions with other hosts only if {@code forwarder} fails.
+   */
+  public static Replica forHost(
+      Machine machine,
+      GroupId groupId,
+      GroupStore store,
+      HostPolicy policy,
+      @Nullable EntryForwarder forwarder,
+      ReplicaListener listener) {
+    return new Replica(machine, groupId, store, null, policy, forwarder, listener);
   }
 
   public SerialExecutor getExecutor() {
@@ -131,6 +146,25 @@ public final class Replica {
       result.complete(HostSyncResult.FAILED);
     }
     return result;
+  }
+
+  /**
+   * On a host: appends the {@code entries} from the {@link EntryForwarder} of {@code host}, if they
+   * lead to the frontier with {@code frontierHash}. The result is whether that is then on disk.
+   */
+  public CompletableFuture<Boolean> appendFromHost(
+      MachineId host, List<ByteString> entries, ByteString frontierHash) {
+    return loop.appendFromHost(host, entries, frontierHash);
+  }
+
+  /** Queues {@code task} before {@link #closeIfIdle}, or returns false after it. Any thread. */
+  public boolean tryExecute(Runnable task) {
+    return loop.tryExecute(task);
+  }
+
+  /** Loads the replica if necessary, and queues a pass. */
+  public void requestPass() {
+    loop.runEvent(loop::getEngine);
   }
 
   /** On a host: acts on a change of the {@link HostPolicy}. */

@@ -87,6 +87,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final RecordRepair repair;
   final BacklogSources sources;
   final ExpiryClock expiryClock;
+  final SnapshotDemand snapshotDemand;
   final LimitedAdmissions limitedAdmissions;
 
   final SnapshotScheduler snapshotScheduler;
@@ -143,8 +144,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     sources = new BacklogSources(state, loop, sessions, dials);
     uploads = new UploadWindow(loop);
     expiryClock = new ExpiryClock(state, loop, hostPolicy, durability);
-    SnapshotDemand snapshotDemand =
-        new SnapshotDemand(state, loop, sessions, expiryClock, durability);
+    snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, durability);
     HiddenAncestors hiddenAncestors = addComponent(new HiddenAncestors(state, sessions));
     DigestComparison digests = addComponent(new DigestComparison(state, loop, sessions));
     addComponent(new HistoryTransfer(state, sessions, repair, fetchScheduler));
@@ -187,11 +187,10 @@ abstract class SyncEngine implements ChannelTable.Listener {
             digests,
             this::findJoinRefusal,
             snapshotScheduler);
-    sessionStarter = createSessionStarter(snapshotDemand, hiddenAncestors);
+    sessionStarter = createSessionStarter(hiddenAncestors);
   }
 
-  private SessionStarter createSessionStarter(
-      SnapshotDemand snapshotDemand, HiddenAncestors hiddenAncestors) {
+  private SessionStarter createSessionStarter(HiddenAncestors hiddenAncestors) {
     return new SessionStarter(
         state,
         loop,

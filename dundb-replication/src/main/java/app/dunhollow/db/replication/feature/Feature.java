@@ -11,6 +11,9 @@ public enum Feature {
   /** The machine lets its groups rise to feature level 2. An app or operator can withhold it. */
   ALLOWS_LEVEL_2(1),
 
+  /** The host accepts another host's replication stream. */
+  REPLICATION_STREAM(16),
+
   /** A host compares the digests of whole ranges of groups, before it lists any group. */
   BUCKET_DIGESTS(22),
 

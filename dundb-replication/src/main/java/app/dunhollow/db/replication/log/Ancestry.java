@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
@@ -146,6 +147,27 @@ public final class Ancestry {
       }
     }
     return Bytes.wrap(digest);
+  }
+
+  /**
+   * Returns the hash of the frontier as it would be after {@code additions}, in that order. Entries
+   * are skipped on this proof, so unlike {@link #computeFrontierDigest} it resists collisions.
+   */
+  public ByteString computeFrontierHash(List<Entry> additions) {
+    List<ByteString> hashes = new ArrayList<>(tipCount + additions.size());
+    for (BranchRecord record : branches) {
+      if (record.getTip()) {
+        hashes.add(record.getLast().getHash());
+      }
+    }
+    for (Entry entry : additions) {
+      if (!containsEntry(entry.getId())) {
+        entry.getParents().forEach(parent -> hashes.remove(parent.hash()));
+        hashes.add(entry.getId().hash());
+      }
+    }
+    hashes.sort(Bytes.ORDER);
+    return Hashes.computeHash("dundb/frontier/1", hashes.toArray(new ByteString[0]));
   }
 
   public List<EntryId> getTips(ChainId chain) {

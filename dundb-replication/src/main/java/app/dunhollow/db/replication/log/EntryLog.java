@@ -157,6 +157,26 @@ public final class EntryLog {
     return items;
   }
 
+  /**
+   * Returns all entries after {@code position}, or null if they exceed about {@code maxBytes}, or
+   * if an item is corrupt, a snapshot, a staged control record or a split commit.
+   */
+  public @Nullable List<ByteString> readPlainEntries(long position, int maxBytes) {
+    List<ByteString> entries = new ArrayList<>();
+    try {
+      for (LogItem item :
+          position < getEnd() ? readItems(position + 1, maxBytes) : List.<LogItem>of()) {
+        if (!(item instanceof EntryItem entry) || entry.isStaged() || entry.getPartBytes() > 0) {
+          return null;
+        }
+        entries.add(entry.getEntry());
+      }
+    } catch (CorruptRecordException e) {
+      return null;
+    }
+    return position + entries.size() == getEnd() ? entries : null;
+  }
+
   private List<LogRecord> readRecords(long start, int maxBytes) {
     if (recentRecords.containsKey(start)) {
       return new ArrayList<>(recentRecords.tailMap(start).values());

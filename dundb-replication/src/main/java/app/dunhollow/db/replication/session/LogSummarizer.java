@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.core.crypto.Hashes;
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.Ancestry;
@@ -215,17 +213,10 @@ public final class LogSummarizer {
     return EntryId.toMessages(state.getAncestry().getTipsAfter(position));
   }
 
-  /** Entries are skipped on this proof, so unlike the hosts' digest it must resist collisions. */
   private ByteString getFrontierHash() {
     if (hashedLogEnd != state.getLog().getEnd()) {
       hashedLogEnd = state.getLog().getEnd();
-      frontierHash =
-          Hashes.computeHash(
-              "dundb/frontier/1",
-              state.getAncestry().getTipsAfter(0).stream()
-                  .map(EntryId::hash)
-                  .sorted(Bytes.ORDER)
-                  .toArray(ByteString[]::new));
+      frontierHash = state.getAncestry().computeFrontierHash(List.of());
     }
     return frontierHash;
   }

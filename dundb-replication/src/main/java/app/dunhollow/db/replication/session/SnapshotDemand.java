@@ -209,7 +209,7 @@ public final class SnapshotDemand {
   }
 
   /** On a host: returns whether fewer than a majority are known to have such a snapshot. */
-  boolean isMajorityWaiting() {
+  public boolean isMajorityWaiting() {
     if (hasUnservedInvitation()) {
       return true;
     }

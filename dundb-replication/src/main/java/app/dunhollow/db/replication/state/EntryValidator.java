@@ -54,6 +54,20 @@ public final class EntryValidator {
     return entries;
   }
 
+  /** Checks an authenticated, new {@code entry} that another host has sent outside a session. */
+  public void checkCopiedEntry(Entry entry) {
+    checkInput(state.getAncestry().holdsParents(entry), "Entry follows a gap in its chain");
+    checkInput(entry.getPartBytes() == 0, "A split commit needs a session");
+    Membership membership = state.getMembership();
+    if (entry.isControl()) {
+      checkControlRecord(entry, membership);
+    } else {
+      checkAccepted(
+          membership.acceptsCommit(entry.getAuthor(), entry.needsAdmin(), forwarder),
+          entry.getAuthor());
+    }
+  }
+
   /** Checks that {@code membership} accepts the authenticated control record {@code entry}. */
   public void checkControlRecord(Entry entry, Membership membership) {
     checkControlRecord(entry, membership, Identity::verifySignature);

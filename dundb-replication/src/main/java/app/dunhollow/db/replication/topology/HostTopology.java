@@ -7,7 +7,6 @@ import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
-import app.dunhollow.db.replication.fetch.RecordRepair;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.session.DialTable;
@@ -26,14 +25,17 @@ import java.util.stream.Collectors;
 /**
  * Connects a host to the group's other hosts while devices use the group or a sync is requested.
  *
- * <p>A device that only reads a settled group causes no such session: a host that receives an entry
- * dials the others itself. See journal/fleet-capacity.md.
+ * <p>A device that uses a synchronized group causes no such session: a host that receives an entry
+ * forwards it, and dials the others only if that fails. See {@link HostForwarding}.
  */
 public final class HostTopology {
   /** Covers a connection and a handshake at 900 ms of delay. */
   static final long UNREACHABLE_TIMEOUT_MILLIS = 4_000;
 
   private static final long SYNC_TIMEOUT_MILLIS = 10_000;
+
+  /** Devices that write to different hosts at once would otherwise cause new sessions each time. */
+  private static final long MIN_SYNC_HOLD_MILLIS = 1_000;
 
   /** When each host that has no session counts as unreachable. */
   private final Map<MachineId, Long> unreachableMillis = new HashMap<>();
@@ -44,19 +46,23 @@ public final class HostTopology {
   private final SyncSessionTable sessions;
   private final DialTable dials;
   private final PeerCursors cursors;
-  private final RecordRepair repair;
+
   private final List<HostSync> syncs = new ArrayList<>(0);
   private final HostPolicy policy;
   private final Dialer dialer;
   private final BooleanSupplier hasDeferredRequest;
   private final BooleanSupplier isVoting;
   private final HostCatchUp catchUp;
-  private final ClosureConfirmations closures;
+  private final HostForwarding forwarding;
   private boolean syncRequested;
+
+  /** Whether the latest update kept the sync for devices, although the forwarder is available. */
+  private boolean heldByDevices;
+
   private long syncDeadlineMillis;
 
-  /** {@link #computeContentVersion} at the latest pass. */
-  private long contentVersion;
+  /** When the latest sync may give way to {@link #forwarding}, although devices are connected. */
+  private long syncHoldMillis;
 
   public HostTopology(
       ReplicaState state,
@@ -65,7 +71,7 @@ public final class HostTopology {
       SyncSessionTable sessions,
       DialTable dials,
       PeerCursors cursors,
-      RecordRepair repair,
+      HostForwarding forwarding,
       Dialer dialer,
       HostPolicy policy,
       HostCatchUp catchUp,
@@ -77,14 +83,13 @@ public final class HostTopology {
     this.sessions = sessions;
     this.dials = dials;
     this.cursors = cursors;
-    this.repair = repair;
+    this.forwarding = forwarding;
     this.dialer = dialer;
     this.policy = policy;
-    contentVersion = computeContentVersion();
     this.catchUp = catchUp;
     this.hasDeferredRequest = hasDeferredRequest;
     this.isVoting = isVoting;
-    closures = new ClosureConfirmations(state, cursors);
+
     catchUp.updateStage();
     // A group under repair needs only one source.
     if (!catchUp.canAdmit() && !policy.isAwaitingRepair(state.getGroupId())) {
@@ -94,26 +99,31 @@ public final class HostTopology {
 
   /** Syncs with the other hosts once, even if no device is connected. */
   public void requestSync() {
+    if (!syncRequested) {
+      syncHoldMillis = loop.getNowMillis() + MIN_SYNC_HOLD_MILLIS;
+    }
 
     syncRequested = true;
     syncDeadlineMillis = Long.MAX_VALUE;
   }
 
   /**
-   * Requests a sync if a device has added an entry or a snapshot or awaits a majority, or a record
-   * is corrupt.
+   * Forwards entries or requests a sync if a device has added an entry or a snapshot or awaits a
+   * majority, or a record is corrupt.
    */
   public void detectChanges() {
-    long version = computeContentVersion();
-    if (!syncRequested
-        && sessions.wasUsedByDevice()
-        && (version != contentVersion || cursors.getAwaitedPosition() > 0 || repair.isPending())) {
+    if (forwarding.takeFailure()
+        || (!syncRequested && forwarding.isSyncDue() && !forwarding.tryForward())) {
       requestSync();
       loop.markTopologyChanged();
     }
     // A deferred join may await the commits of its inviter.
-    loop.markTopologyChangedIf(version != contentVersion && hasDeferredRequest.getAsBoolean());
-    contentVersion = version;
+    loop.markTopologyChangedIf(forwarding.hasChanged() && hasDeferredRequest.getAsBoolean());
+    forwarding.recordPass();
+    if (heldByDevices) {
+      loop.markTopologyChangedIf(
+          !needsSessionsForDevices(policy.listOtherHosts(state.getMembership(), state.getSelf())));
+    }
     sessions.resetDeviceUse();
   }
 
@@ -140,7 +150,7 @@ public final class HostTopology {
   }
 
   public boolean isSyncPending() {
-    return (syncRequested || !syncs.isEmpty()) && state.canSync();
+    return (syncRequested || !syncs.isEmpty() || forwarding.isPending()) && state.canSync();
   }
 
   /** Returns the prefix of this log that a majority of the group's hosts has stored. */
@@ -151,7 +161,10 @@ public final class HostTopology {
     long[] positions = new long[hosts.size()];
     for (int index = 0; index < positions.length; index++) {
       MachineId host = hosts.get(index).id();
-      positions[index] = host.equals(state.getSelf()) ? state.getLog().getEnd() : 0;
+      positions[index] =
+          host.equals(state.getSelf())
+              ? state.getLog().getEnd()
+              : forwarding.getStoredPosition(host);
       for (SyncSession session : hostSessions) {
         if (session.getPeer().equals(host)) {
           positions[index] =
@@ -178,17 +191,17 @@ public final class HostTopology {
     Arrays.sort(positions);
     return positions.length == 0
         ? 0
-        : Math.min(positions[(positions.length - 1) / 2], closures.computeLimit());
+        : Math.min(positions[(positions.length - 1) / 2], forwarding.computeReplicationLimit());
   }
 
   public void updateDials() {
     Set<MachineId> connected = sessions.findResponsivePeers();
     List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
-    boolean inUse =
-        hasDeferredRequest.getAsBoolean()
-            || isVoting.getAsBoolean()
-            || (sessions.stream().anyMatch(session -> session.isTrusted() && !session.isPeerHost())
-                && !canDeferSessions(otherHosts));
+    boolean usedByDevices =
+        sessions.stream().anyMatch(session -> session.isTrusted() && !session.isPeerHost())
+            && needsSessionsForDevices(otherHosts);
+    heldByDevices = usedByDevices && forwarding.isAvailable(otherHosts);
+    boolean inUse = hasDeferredRequest.getAsBoolean() || isVoting.getAsBoolean() || usedByDevices;
     if (inUse) {
       requestSync();
     }
@@ -254,22 +267,26 @@ public final class HostTopology {
     return syncRequested || syncs.stream().anyMatch(sync -> sync.isTarget(host));
   }
 
-  /** A device that announces new entries gets the sessions at once, which saves a round trip. */
-  private boolean canDeferSessions(List<Endpoint> otherHosts) {
-    return !syncRequested
-        && policy.isSynchronized(state.getGroupId(), otherHosts)
-        && sessions.stream().noneMatch(session -> session.getSender().hasUnknownPeerTips());
+  /**
+   * Without the forwarder, a sync lasts while devices are connected, and a device that announces
+   * new entries gets the sessions at once, which saves a round trip.
+   */
+  private boolean needsSessionsForDevices(List<Endpoint> otherHosts) {
+    boolean forwarderAvailable = forwarding.isAvailable(otherHosts);
+    if (syncRequested) {
+      return !forwarderAvailable
+          || !loop.pollDeadline(syncHoldMillis)
+          || !forwarding.areSessionsFinished(otherHosts);
+    }
+    return !policy.isSynchronized(state.getGroupId(), otherHosts)
+        || (!forwarderAvailable
+            && sessions.stream().anyMatch(session -> session.getSender().hasUnknownPeerTips()));
   }
 
   private boolean hasSentAll(Endpoint host) {
     return sessions.stream()
         .anyMatch(
             session -> session.getPeer().equals(host.id()) && session.getSender().hasSentAll());
-  }
-
-  /** Returns a number that grows with every entry and snapshot. */
-  private long computeContentVersion() {
-    return state.getLog().getEnd() + state.getSnapshots().getCurrentWeight();
   }
 
   private void updateRoute(SyncSession session) {

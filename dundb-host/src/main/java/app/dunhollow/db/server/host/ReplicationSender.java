@@ -1,0 +1,212 @@
+package app.dunhollow.db.server.host;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.server.proto.Append;
+import app.dunhollow.db.server.proto.AppendBatch;
+import app.dunhollow.db.server.proto.AppendReport;
+import app.dunhollow.db.server.proto.ReportBatch;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps one stream to each other host, which carries the appends of all groups in batches. An
+ * append that is refused, late or cut off fails, and its group then syncs in a session. See
+ * journal/host-replication-stream.md. Thread-safe.
+ */
+final class ReplicationSender implements MeterBinder {
+  /** The stream type and the protocol version. */
+  static final ByteString OPENING_MESSAGE = ByteString.copyFrom(new byte[] {3, 1});
+
+  /** Covers a round trip at 900 ms, and equals the time after which a group counts as blocked. */
+  static final long REPORT_TIMEOUT_MILLIS = 2_000;
+
+  private static final long CHECK_INTERVAL_MILLIS = 250;
+
+  /** Limits the memory that one slow host takes here and there. */
+  private static final int MAX_PENDING_BYTES = 8 << 20;
+
+  private record PendingAppend(Append append, long deadlineMillis, Consumer<Boolean> callback) {}
+
+  private final Machine machine;
+  private final FleetPolicy policy;
+  private final Map<MachineId, Link> links = new ConcurrentHashMap<>();
+  private final LongAdder storedCount = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
+
+  ReplicationSender(Machine machine, FleetPolicy policy) {
+    this.machine = machine;
+    this.policy = policy;
+  }
+
+  /** Returns whether {@code host} has the feature, and has compared its groups with this host's. */
+  boolean canReachHost(MachineId host) {
+    return policy.isCompared(host)
+        && policy.getSharedFeatures(host).contains(Feature.REPLICATION_STREAM);
+  }
+
+  /**
+   * Calls {@code callback} once, on any thread, with whether {@code host} has stored the prefix.
+   */
+  void sendAppend(Endpoint host, Append append, Consumer<Boolean> callback) {
+    if (!links.computeIfAbsent(host.id(), id -> new Link(host)).tryAdd(append, callback)) {
+      completeAppend(callback, false);
+    }
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    for (boolean stored : List.of(true, false)) {
+      FunctionCounter.builder(
+              "dundb.replication.appends", stored ? storedCount : failedCount, LongAdder::sum)
+          .tag("result", stored ? "stored" : "session")
+          .description("Appends sent to other hosts that were stored, or needed a session")
+          .register(registry);
+    }
+  }
+
+  private void completeAppend(Consumer<Boolean> callback, boolean stored) {
+    (stored ? storedCount : failedCount).increment();
+    callback.accept(stored);
+  }
+
+  private long getNowMillis() {
+    return machine.environment().clock().getMonotonicMillis();
+  }
+
+  /** One stream. The next append after its end creates another. */
+  private final class Link implements StreamListener {
+    private final Endpoint host;
+
+    /** By number, oldest first. */
+    private final Map<Long, PendingAppend> pendingAppends = new LinkedHashMap<>();
+
+    private AppendBatch.Builder batch = AppendBatch.newBuilder();
+    private @Nullable PeerStream stream;
+    private long lastNumber;
+    private long pendingBytes;
+    private boolean checkScheduled;
+    private boolean closed;
+
+    Link(Endpoint host) {
+      this.host = host;
+    }
+
+    synchronized boolean tryAdd(Append unnumbered, Consumer<Boolean> callback) {
+      if (closed || pendingBytes > MAX_PENDING_BYTES) {
+        return false;
+      }
+      if (batch.getAppendsCount() == 0) {
+        // Runs after the queued tasks, among which are the other groups of the same fsync.
+        machine.environment().scheduler().execute(this::sendBatch);
+      }
+      Append append = unnumbered.toBuilder().setNumber(++lastNumber).build();
+      batch.addAppends(append);
+      pendingBytes += append.getSerializedSize();
+      pendingAppends.put(
+          lastNumber, new PendingAppend(append, getNowMillis() + REPORT_TIMEOUT_MILLIS, callback));
+      scheduleCheck();
+      return true;
+    }
+
+    /** The monitor keeps the batches in order. */
+    private synchronized void sendBatch() {
+      if (closed) {
+        return;
+      }
+      if (stream == null) {
+        stream = machine.network().openStream(host, () -> OPENING_MESSAGE, this);
+      }
+      stream.sendMessage(batch.build().toByteString());
+      batch = AppendBatch.newBuilder();
+    }
+
+    private void scheduleCheck() {
+      if (!checkScheduled && !pendingAppends.isEmpty()) {
+        machine.environment().scheduler().schedule(CHECK_INTERVAL_MILLIS, this::failLateAppends);
+        checkScheduled = true;
+      }
+    }
+
+    /** The stream stays open, because one blocked group says nothing about the others. */
+    private synchronized void failLateAppends() {
+      checkScheduled = false;
+      while (!pendingAppends.isEmpty()) {
+        PendingAppend oldest = pendingAppends.values().iterator().next();
+        if (!closed && oldest.deadlineMillis() > getNowMillis()) {
+          break;
+        }
+        handleReport(AppendReport.newBuilder().setNumber(oldest.append().getNumber()).build());
+      }
+      scheduleCheck();
+    }
+
+    private void handleReport(AppendReport report) {
+      PendingAppend pending = pendingAppends.remove(report.getNumber());
+      if (pending != null) {
+        pendingBytes -= pending.append().getSerializedSize();
+        completeAppend(
+            pending.callback(),
+            report.getPosition() == pending.append().getPosition()
+                && report.getRunningHash() == pending.append().getRunningHash());
+      }
+    }
+
+    @Override
+    public synchronized void onMessage(ByteString message) {
+      requireNonNull(stream).releaseBytes(message.size());
+      try {
+        ReportBatch.parseFrom(message).getReportsList().forEach(this::handleReport);
+      } catch (InvalidProtocolBufferException e) {
+        onClose(e.toString());
+      }
+    }
+
+    @Override
+    public void onConnected() {}
+
+    @Override
+    public void onWritable() {}
+
+    @Override
+    public void onDialFailed(String reason) {
+      onClose(reason);
+    }
+
+    @Override
+    public void onStallChanged(boolean stalled) {
+      if (stalled) {
+        onClose("The stream is stalled");
+      }
+    }
+
+    @Override
+    public void onSuspicionChanged(boolean suspected) {
+      onStallChanged(suspected);
+    }
+
+    @Override
+    public synchronized void onClose(String reason) {
+      closed = true;
+      links.remove(host.id(), this);
+      requireNonNull(stream).close();
+      failLateAppends();
+    }
+  }
+}
