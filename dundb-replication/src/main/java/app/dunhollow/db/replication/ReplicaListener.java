@@ -6,6 +6,12 @@ public interface ReplicaListener {
 
   default void onMembershipChanged() {}
 
+  /** A host's replica has finished a pass, and has no further one queued. */
+  default void onPassFinished() {}
+
+  /** The replica's executor completes no task, or does so again. Any thread; must not block. */
+  default void onBlockedChanged(boolean blocked) {}
+
   /** A host's replica has no stream and no pending work; see {@code Replica.closeIfIdle}. */
   default void onIdle() {}
 }

@@ -90,6 +90,15 @@ final class GroupForwarder implements EntryForwarder {
     return hasFailed;
   }
 
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Makes the engine sync the group in sessions. */
+  void markFailed() {
+    failed = true;
+  }
+
   @Override
   public void discardReports() {
     if (pendingCount == 0) {

@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,10 @@ public final class HostService implements MeterBinder {
         && !shedder.isShedding();
   }
 
+  public void setHeadObserver(HeadObserver observer) {
+    groups.setHeadObserver(observer);
+  }
+
   /** See {@link HostedGroups#closeReplicas}. */
   public CompletableFuture<Void> closeReplicas() {
     return groups.closeReplicas();
@@ -105,6 +110,9 @@ public final class HostService implements MeterBinder {
     new MaintenanceMeters(maintenance).bindTo(registry);
     shedder.bindTo(registry);
     releases.bindTo(registry);
+    FunctionCounter.builder("dundb.engine.loads", groups, HostedGroups::getEngineStartCount)
+        .description("Times that a group needed more than its head record")
+        .register(registry);
     groups.getSender().bindTo(registry);
   }
 

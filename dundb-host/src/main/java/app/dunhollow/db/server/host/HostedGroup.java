@@ -1,7 +1,12 @@
 package app.dunhollow.db.server.host;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.StorageException;
@@ -10,22 +15,57 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.engine.GroupHandover;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A loaded group of {@link HostedGroups}. Its state is confined to the replica's executor. */
+/**
+ * One group in a host's memory. Either its {@link HeadReplica} or its engine owns the log and the
+ * streams. Its state is confined to the replica's executor.
+ *
+ * <pre>
+ * head   -> engine: an event that the head does not handle, after the head's pending commit
+ * engine -> head:   the engine has only ordinary sessions, and was not needed for a while
+ * either -> closed: no stream and no pending work
+ * </pre>
+ */
 final class HostedGroup implements ReplicaListener {
+  private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
+
+  /** After this time without an event, the head frees the log, and the engine may be unloaded. */
+  static final long QUIET_MILLIS = 1_000;
+
+  /** A busy group sends its delayed positions and saves its cursors at this interval. */
+  private static final long MAX_SAVE_DELAY_MILLIS = 20_000;
+
+  /** Each stream keeps the engine longer, because each costs a handshake when it loads again. */
+  private static final long HOLD_MILLIS_PER_STREAM = 100;
+
   private final HostedGroups owner;
   private final MachineId self;
+  private final Clock clock;
   private final GroupId groupId;
   private final GroupForwarder forwarder;
   private final Replica replica;
+  private final HeadReplica head;
+
+  /** Null unless the engine owns the group. */
+  private @Nullable Map<PeerStream, GroupStream> engineStreams;
 
   /** False for a group id that only a stranger has named. */
   private boolean stored;
@@ -33,7 +73,13 @@ final class HostedGroup implements ReplicaListener {
   /** False if only background repair has loaded the group, which is then not worth caching. */
   private volatile boolean used;
 
-  private boolean unloadScheduled;
+  private boolean passQueued;
+  private boolean timerScheduled;
+
+  /** The head's latest event, or the latest event that required the engine. */
+  private long lastUseMillis;
+
+  private long lastSaveMillis;
 
   /** Whether an import holds the executor until its flush. Any thread. */
   volatile boolean locked;
@@ -42,21 +88,21 @@ final class HostedGroup implements ReplicaListener {
       HostedGroups owner, Machine machine, GroupId groupId, GroupStore store, HostPolicy policy) {
     this.owner = owner;
     this.self = machine.identity().getId();
+    this.clock = machine.environment().clock();
     this.groupId = groupId;
-    forwarder =
-        new GroupForwarder(
-            groupId,
-            owner.getSender(),
-            task -> getReplica().tryExecute(task),
-            () -> getReplica().requestPass());
-    replica = Replica.forHost(machine, groupId, new DigestingStore(store), policy, forwarder, this);
+    lastSaveMillis = clock.getMonotonicMillis();
+    GroupStore digestingStore = new DigestingStore(store);
+    forwarder = new GroupForwarder(groupId, owner.getSender(), this::tryExecute, this::requestPass);
+    replica = Replica.forHost(machine, groupId, digestingStore, policy, forwarder, this);
+    head = new HeadReplica(machine, groupId, digestingStore, policy, forwarder);
   }
 
+  /** Its methods other than {@code getExecutor} need a task of {@link #executeWithEngine}. */
   Replica getReplica() {
     return replica;
   }
 
-  /** Includes the changes that are about to be committed. */
+  /** Returns the engine's digest, which includes the changes that are about to be committed. */
   ByteString computeDigest() {
     return HostStorage.createDigest(replica.computeFrontierDigest(), replica.getSnapshotWeight());
   }
@@ -66,12 +112,76 @@ final class HostedGroup implements ReplicaListener {
     used = true;
   }
 
+  /** Queues {@code task}, or returns false if the group is closed. Any thread. */
+  boolean tryExecute(Runnable task) {
+    return replica.tryExecute(task);
+  }
+
+  /** Queues {@code task}, which may use the replica. Any thread. */
+  void executeWithEngine(Runnable task) {
+    replica.getExecutor().execute(() -> runWithEngine(task));
+  }
+
+  /** Returns the listener of {@code peerStream}, or null if the group is closed. Any thread. */
+  @Nullable StreamListener tryAccept(PeerStream peerStream, OpeningMessage opening) {
+    GroupStream stream = new GroupStream(this, peerStream);
+    boolean queued =
+        tryExecute(
+            () ->
+                dispatchEvent(
+                    () -> head.tryAccept(stream, opening),
+                    () -> addEngineStream(stream, replica.attachStream(peerStream, opening))));
+    return queued ? stream : null;
+  }
+
+  /** See {@link HostedGroups#appendFromHost}. Returns false if the group is closed. Any thread. */
+  boolean tryAppendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
+    return tryExecute(
+        () ->
+            dispatchEvent(
+                () -> head.tryAppendFromHost(host, append, callback),
+                () -> {
+                  var unused =
+                      replica
+                          .appendFromHost(host, append.getEntriesList(), append.getFrontierHash())
+                          .thenAccept(callback);
+                }));
+  }
+
+  /** Acts on a change of the host's policy. Any thread. */
+  void refreshPolicy() {
+    tryExecute(() -> dispatchEvent(head::canContinue, replica::refreshHostPolicy));
+  }
+
+  void handleMessage(HeadSession session, ByteString message, Runnable passToEngine) {
+    dispatchEvent(
+        () -> {
+          boolean handled = head.tryHandle(session, message);
+          if (handled) {
+            session.getStream().getStream().releaseBytes(message.size());
+          }
+          return handled;
+        },
+        passToEngine);
+  }
+
+  void closeSession(HeadSession session) {
+    head.closeSession(session);
+    scheduleTimer(QUIET_MILLIS);
+  }
+
+  /** Commits what the engine has pending, and ends all streams. */
+  void close() {
+    head.abort();
+    replica.close();
+  }
+
   @Override
   public void onStatusChanged(ReplicaStatus status) {
     ReplicaError error = status.lastError();
     if (error != null && error.code().equals(ErrorCode.STORAGE_FAILURE.name())) {
       owner.getListener().onStoreFailed(groupId);
-      // A replica that cannot load never becomes idle.
+      // A replica that cannot load finishes no pass.
       onIdle();
     }
   }
@@ -79,26 +189,246 @@ final class HostedGroup implements ReplicaListener {
   @Override
   public void onMembershipChanged() {
     stored = true;
+    lastUseMillis = clock.getMonotonicMillis();
     if (!replica.getMembership().isHost(self)) {
       owner.getListener().onNotOwned(groupId);
     }
   }
 
   @Override
+  public void onPassFinished() {
+    scheduleTimer(QUIET_MILLIS);
+  }
+
+  @Override
   public void onIdle() {
-    if (!unloadScheduled) {
-      unloadScheduled = true;
-      replica
-          .getExecutor()
-          .schedule(stored && used ? owner.getIdleTimeoutMillis() : 0, this::unloadIfIdle);
+    if (stored && used) {
+      scheduleTimer(QUIET_MILLIS);
+    } else {
+      replica.getExecutor().execute(this::unloadEngine);
     }
   }
 
-  private void unloadIfIdle() {
+  @Override
+  public void onBlockedChanged(boolean blocked) {
+    ByteString message = SyncMessage.newBuilder().setBlocked(blocked).build().toByteString();
+    head.getSessions().forEach(session -> session.getStream().getStream().sendMessage(message));
+  }
+
+  /** Must be the last step of its task. */
+  private void dispatchEvent(BooleanSupplier headEvent, Runnable engineEvent) {
+    if (engineStreams == null && !replica.isClosed() && tryHead(headEvent)) {
+      lastUseMillis = clock.getMonotonicMillis();
+      requestPass();
+    } else {
+      runWithEngine(engineEvent);
+    }
+  }
+
+  /** The head's pass runs after the events that are already queued, so they share one commit. */
+  private void requestPass() {
+    if (engineStreams != null) {
+      replica.requestPass();
+    } else if (!passQueued) {
+      passQueued = tryExecute(this::runPass);
+    }
+  }
+
+  private void runPass() {
+    passQueued = false;
+    if (engineStreams == null) {
+      commitHeadIf(
+          head.hasUncommittedEntries(),
+          () -> {
+            if (tryHead(this::finishHeadPass)) {
+              scheduleTimer(QUIET_MILLIS);
+            } else {
+              startEngine();
+              replica.requestPass();
+            }
+          });
+    }
+  }
+
+  /** Must be the last step of its task. */
+  private void runWithEngine(Runnable task) {
+    if (engineStreams != null) {
+      task.run();
+      return;
+    }
+    commitHeadIf(
+        head.hasUncommittedEntries(),
+        () -> {
+          tryHead(this::finishHeadPass);
+          startEngine();
+          task.run();
+        });
+  }
+
+  private boolean finishHeadPass() {
+    return head.finishPass(owner.getHeadObserver());
+  }
+
+  private void startEngine() {
+    engineStreams = new LinkedHashMap<>(2);
+    lastUseMillis = clock.getMonotonicMillis();
+    owner.recordEngineStart();
+    scheduleTimer(QUIET_MILLIS);
+    head.handOver((stream, session) -> addEngineStream(stream, replica.resumeSession(session)));
+    if (forwarder.isPending()) {
+      replica.requestPass();
+    }
+  }
+
+  private void addEngineStream(GroupStream stream, Channel channel) {
+    stream.setChannel(channel);
+    requireNonNull(engineStreams).put(stream.getStream(), stream);
+  }
+
+  /**
+   * Runs {@code next} after the commit, also after its failure. Must be the last step of its task.
+   */
+  private void commitHeadIf(boolean condition, Runnable next) {
+    if (!condition) {
+      next.run();
+      return;
+    }
+    replica.awaitOperation(
+        callback -> {
+          if (!tryHead(
+              () -> {
+                head.beginCommit(callback);
+                return true;
+              })) {
+            callback.accept(null);
+          }
+        },
+        failure -> {
+          if (failure != null) {
+            abortHead(failure);
+          }
+          next.run();
+        });
+  }
+
+  /** A failure can end {@code step} at any point, so it discards all that the head holds. */
+  private boolean tryHead(BooleanSupplier step) {
+    try {
+      return step.getAsBoolean();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      abortHead(e);
+      return false;
+    }
+  }
+
+  /** The engine's sync then finds out which entries each host holds. */
+  private void abortHead(Throwable cause) {
+    head.abort();
+    forwarder.markFailed();
+    if (!(cause instanceof StorageException || cause instanceof OutOfMemoryError)) {
+      requestPass();
+      throw new IllegalStateException("The head failed: groupId=" + groupId, cause);
+    }
+    LOG.warn("Loading the engine after a failure: groupId={}, cause={}", groupId, cause.toString());
+  }
+
+  private void scheduleTimer(long delayMillis) {
+    if (!timerScheduled) {
+      replica.getExecutor().schedule(delayMillis, this::handleTimer);
+      timerScheduled = true;
+    }
+  }
+
+  private void handleTimer() {
+    timerScheduled = false;
+    if (replica.isClosed()) {
+      return;
+    }
+    long nowMillis = clock.getMonotonicMillis();
+    long holdMillis = QUIET_MILLIS;
+    if (engineStreams != null) {
+      engineStreams.values().removeIf(GroupStream::isChannelClosed);
+      holdMillis += HOLD_MILLIS_PER_STREAM * engineStreams.size();
+    }
+    boolean quiet = nowMillis >= lastUseMillis + holdMillis;
+    if (!quiet) {
+      scheduleTimer(Math.max(lastUseMillis + holdMillis - nowMillis, QUIET_MILLIS / 2));
+    }
+    if (engineStreams != null) {
+      if (quiet) {
+        unloadEngine();
+      }
+    } else if (!passQueued && (quiet || nowMillis >= lastSaveMillis + MAX_SAVE_DELAY_MILLIS)) {
+      saveHead(quiet);
+    }
+  }
+
+  /** Sends and saves what was delayed; if {@code quiet}, then frees all that it can. */
+  private void saveHead(boolean quiet) {
+    if (!head.canContinue() || (quiet && head.needsSnapshot())) {
+      runWithEngine(replica::requestPass);
+      return;
+    }
+    lastSaveMillis = clock.getMonotonicMillis();
+    head.getSessions().forEach(HeadSession::sendPositions);
+    commitHeadIf(
+        head.saveCursors(),
+        () -> {
+          if (forwarder.isPending()) {
+            requestPass();
+          } else if (quiet) {
+            head.unloadHead();
+            closeIfIdle();
+          }
+        });
+  }
+
+  /** Any later pass of the engine schedules another attempt. */
+  private void unloadEngine() {
+    Map<PeerStream, GroupStream> streams = engineStreams;
+    if (streams == null || replica.isClosed()) {
+      return;
+    }
+    GroupHandover handover =
+        forwarder.hasFailed()
+            ? null
+            : replica.tryUnload(head.canContinue() && head.isFleetInSync());
+    if (handover == null) {
+      closeIfIdle();
+      return;
+    }
+    engineStreams = null;
+    boolean tookOver =
+        tryHead(
+            () -> {
+              head.takeOver(handover, stream -> requireNonNull(streams.get(stream)));
+              return finishHeadPass();
+            });
+    if (tookOver) {
+      // A due snapshot waits for the next pause in the commits.
+      boolean quiet = !head.needsSnapshot();
+      lastUseMillis = clock.getMonotonicMillis();
+      if (!quiet) {
+        scheduleTimer(QUIET_MILLIS);
+      }
+      saveHead(quiet);
+    } else {
+      streams.values().stream()
+          .filter(GroupStream::isChannelClosed)
+          .forEach(stream -> stream.getStream().close());
+      runWithEngine(replica::requestPass);
+    }
+  }
+
+  private void closeIfIdle() {
+    if (!head.getSessions().isEmpty()) {
+      return;
+    }
     if (!forwarder.isPending() && replica.closeIfIdle()) {
       owner.removeGroup(groupId, this);
-    } else {
-      unloadScheduled = false;
+    } else if (engineStreams == null || engineStreams.isEmpty()) {
+      // The queued tasks may cause no pass.
+      scheduleTimer(QUIET_MILLIS);
     }
   }
 
@@ -163,14 +493,26 @@ final class HostedGroup implements ReplicaListener {
     }
 
     private SortedMap<ByteString, ByteString> addDigest(SortedMap<ByteString, ByteString> changes) {
-      ByteString digest = computeDigest();
-      if (digest.equals(storedDigest)) {
-        return changes;
-      }
+
+      ByteString digest = engineStreams == null ? head.findDigest() : computeDigest();
       SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
-      allChanges.put(HostStorage.DIGEST_KEY, digest);
-      storedDigest = digest;
+      if (digest != null && !digest.equals(storedDigest)) {
+        allChanges.put(HostStorage.DIGEST_KEY, digest);
+        storedDigest = digest;
+      }
+      // A truncation or a download can leave the head record's prefix intact.
+      if (!changes.keySet().stream().allMatch(DigestingStore::keepsHeadRecord)) {
+        allChanges.put(RecordType.HEAD.createKey(), ByteString.EMPTY);
+      }
       return allChanges;
+    }
+
+    private static boolean keepsHeadRecord(ByteString key) {
+      return RecordType.LOG.matchesKey(key)
+          || RecordType.INDEX.matchesKey(key)
+          || RecordType.BRANCH.matchesKey(key)
+          || RecordType.CONTROL.matchesKey(key)
+          || RecordType.isExpendable(key);
     }
 
     private void recordFailure() {

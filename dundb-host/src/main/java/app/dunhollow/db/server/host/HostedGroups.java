@@ -8,8 +8,9 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.Replica;
-import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,11 +32,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
-  /** An idle replica stays loaded this long, so that a burst of short streams loads it once. */
-  static final long IDLE_TIMEOUT_MILLIS = 10_000;
-
-  /** Above this number of loaded replicas, an idle one is unloaded at once. */
-  private static final int MAX_CACHED_GROUP_COUNT = 30_000;
+  /** A lookup can find a group that has just been closed, and is about to be removed. */
+  private static final int MAX_LOOKUP_COUNT = 3;
 
   /** Receives events on the executor of the group. */
   interface Listener {
@@ -52,13 +51,14 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   private final Function<GroupId, GroupStore> getStore;
   private final GroupCommitter committer;
   private final ReplicationSender sender;
-  private final ReplicaRouter router = new ReplicaRouter(this::getReplicaForStream);
+  private final LongAdder engineStartCount = new LongAdder();
   private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
 
   /** An erasure loses votes on limited invitations, so it counts as a restart of that group. */
   private final Map<GroupId, Long> erasedAtMillis = new ConcurrentHashMap<>();
 
   private volatile Listener listener = new Listener() {};
+  private volatile HeadObserver headObserver = HeadObserver.NONE;
 
   HostedGroups(
       Machine machine,
@@ -74,23 +74,34 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
   @Override
   public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
-    return router.acceptStream(stream, openingMessage);
+    OpeningMessage opening = OpeningMessage.parse(openingMessage);
+    for (int lookupCount = 0; lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
+      StreamListener listener = getGroupForPeer(opening.groupId()).tryAccept(stream, opening);
+      if (listener != null) {
+        return listener;
+      }
+    }
+    stream.close();
+    return Channel.createIgnoringListener();
   }
 
   /** Passes to {@code callback}, on any thread, whether the prefix of {@code append} is on disk. */
   void appendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
     GroupId groupId = new GroupId(append.getGroupId());
-    Replica replica = getReplicaForStream(groupId);
-    Runnable task =
-        () -> {
-          var unused =
-              replica
-                  .appendFromHost(host, append.getEntriesList(), append.getFrontierHash())
-                  .thenAccept(callback);
-        };
-    if (!replica.tryExecute(task)) {
-      callback.accept(false);
+    for (int lookupCount = 0; lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
+      if (getGroupForPeer(groupId).tryAppendFromHost(host, append, callback)) {
+        return;
+      }
     }
+    callback.accept(false);
+  }
+
+  void recordEngineStart() {
+    engineStartCount.increment();
+  }
+
+  long getEngineStartCount() {
+    return engineStartCount.sum();
   }
 
   public int getLoadedGroupCount() {
@@ -103,8 +114,8 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
         groups.values().stream()
             // A locked group has loaded nothing, and a full disk can keep it locked.
             .filter(group -> !group.locked)
-            .map(HostedGroup::getReplica)
-            .map(replica -> CompletableFuture.runAsync(replica::close, replica.getExecutor()))
+            .map(
+                group -> CompletableFuture.runAsync(group::close, group.getReplica().getExecutor()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -120,6 +131,14 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     return sender;
   }
 
+  void setHeadObserver(HeadObserver observer) {
+    headObserver = observer;
+  }
+
+  HeadObserver getHeadObserver() {
+    return headObserver;
+  }
+
   Listener getListener() {
     return listener;
   }
@@ -132,7 +151,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   void refreshPolicy(GroupId groupId) {
     HostedGroup group = groups.get(groupId);
     if (group != null) {
-      group.getReplica().getExecutor().execute(group.getReplica()::refreshHostPolicy);
+      group.refreshPolicy();
     }
   }
 
@@ -140,9 +159,10 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   CompletableFuture<HostSyncResult> syncGroup(
       GroupId groupId, Predicate<MachineId> targets, List<ByteString> corruptKeys) {
     refreshPolicy(groupId);
-    Replica replica = getGroup(groupId).getReplica();
+    HostedGroup group = getGroup(groupId);
     return CompletableFuture.completedFuture(corruptKeys)
-        .thenComposeAsync(keys -> replica.syncWithHosts(targets, keys), replica.getExecutor());
+        .thenComposeAsync(
+            keys -> group.getReplica().syncWithHosts(targets, keys), group::executeWithEngine);
   }
 
   /**
@@ -161,7 +181,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
                 loaded
                     .syncWithHosts(host -> true, List.of())
                     .thenCompose(result -> eraseIfHandedOver(groupId, group, result, eraseStore)),
-            replica.getExecutor());
+            group::executeWithEngine);
   }
 
   /**
@@ -199,10 +219,6 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   boolean isLocked(GroupId groupId) {
     HostedGroup group = groups.get(groupId);
     return group != null && group.locked;
-  }
-
-  long getIdleTimeoutMillis() {
-    return groups.size() <= MAX_CACHED_GROUP_COUNT ? IDLE_TIMEOUT_MILLIS : 0;
   }
 
   void removeGroup(GroupId groupId, HostedGroup group) {
@@ -243,15 +259,15 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
             removeGroup(groupId, group);
           }
         },
-        group.getReplica().getExecutor());
+        group::executeWithEngine);
   }
 
-  private Replica getReplicaForStream(GroupId groupId) {
+  private HostedGroup getGroupForPeer(GroupId groupId) {
     HostedGroup group = getGroup(groupId);
     if (!policy.isAwaitingRepair(groupId)) {
       group.markUsed();
     }
-    return group.getReplica();
+    return group;
   }
 
   private HostedGroup getGroup(GroupId groupId) {

@@ -29,6 +29,7 @@ class GroupCommitterTest {
   @Test
   void hungWriteBlocksOnlyItsOwnGroup() {
     List<VirtualDevice> devices = fleet.foundOfflineGroups(2);
+    fleet.scheduler.advanceTime(20_000);
     VirtualDevice writer = devices.get(0);
     VirtualDevice reader = devices.get(1);
     writer.start();

@@ -16,7 +16,7 @@ class HostedGroupsTest {
   void idleGroupsAreUnloadedAndAJoinLoadsOnlyItsOwn() {
     VirtualDevice first = VirtualDevice.found(fleet, fleet.credential, "first");
     VirtualDevice second = VirtualDevice.found(fleet, fleet.credential, "second");
-    fleet.scheduler.advanceTime(2 * HostedGroups.IDLE_TIMEOUT_MILLIS);
+    fleet.scheduler.advanceTime(20 * HostedGroup.QUIET_MILLIS);
     assertThat(host.readGauge("dundb.loaded.groups")).isEqualTo(2);
 
     first.stop();
@@ -39,7 +39,7 @@ class HostedGroupsTest {
     fleet.scheduler.advanceTime(VirtualFleet.TIMEOUT_MILLIS);
     assertThat(stranger.replica.getStatus().replicated()).isFalse();
     stranger.stop();
-    fleet.scheduler.advanceTime(HostedGroups.IDLE_TIMEOUT_MILLIS / 10);
+    fleet.scheduler.advanceTime(HostedGroup.QUIET_MILLIS);
 
     assertThat(host.storage.getGroupCount()).isZero();
     assertThat(host.readGauge("dundb.loaded.groups")).isZero();

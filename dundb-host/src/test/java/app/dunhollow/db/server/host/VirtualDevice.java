@@ -42,7 +42,7 @@ final class VirtualDevice implements ReplicatedState {
   VirtualTransport transport;
 
   private final VirtualFleet fleet;
-  private final Identity key;
+  final Identity key;
   private final GroupStore store = new MemoryGroupStore();
 
   private VirtualDevice(VirtualFleet fleet, Identity key, GroupId groupId) {

@@ -190,6 +190,7 @@ final class VirtualFleet {
     final Identity key = Identity.generate(random);
     final FleetHost entry;
     MemoryHostStorage storage = new MemoryHostStorage();
+    Machine machine;
     HostService service;
     VirtualTransport transport;
     MeterRegistry meters;
@@ -211,13 +212,13 @@ final class VirtualFleet {
       writer = new ProcessScheduler();
       transport.setEventExecutor(linkProcess::runTask);
       Environment processEnvironment = new Environment(clock, random, process);
-      Machine machine =
+      machine =
           new Machine(
-              key,
-              processEnvironment,
-              transport.startProcess(key, new Environment(clock, random, linkProcess)));
-      service =
-          new HostService(machine.withFeatures(features), hostList, storage, writer, list -> {});
+                  key,
+                  processEnvironment,
+                  transport.startProcess(key, new Environment(clock, random, linkProcess)))
+              .withFeatures(features);
+      service = new HostService(machine, hostList, storage, writer, list -> {});
       meters = new SimpleMeterRegistry();
       service.bindTo(meters);
     }

@@ -32,8 +32,6 @@ public final class Channel implements StreamListener {
   private static final Logger LOG = LoggerFactory.getLogger(Channel.class);
   public static final int REFUSAL_RETRY_MILLIS = 5_000;
 
-  private static final long MIN_CLOCK_JUMP_MILLIS = 60_000;
-
   private final Executor groupExecutor;
   private final EventQueue events;
   private @Nullable PeerStream stream;
@@ -57,9 +55,9 @@ public final class Channel implements StreamListener {
   private @Nullable MachineId peerActingId;
   private FeatureSet peerFeatures = FeatureSet.NONE;
   private boolean featuresAnnounced;
+  private boolean skipsNextState;
 
-  /** The wall time minus the monotonic time when this side last reported its clock. */
-  private volatile long reportedClockOffsetMillis = Long.MIN_VALUE / 2;
+  private final ClockReport clockReport = new ClockReport();
 
   Channel(Executor groupExecutor) {
     this.groupExecutor = groupExecutor;
@@ -84,7 +82,7 @@ public final class Channel implements StreamListener {
     Clock clock = newTable.getState().getMachine().environment().clock();
     Supplier<SyncMessage> message =
         newTable.getState().isTrusted(peer.endpoint().id())
-            ? () -> addWallTime(openingMessage.get(), clock)
+            ? () -> clockReport.addWallTime(openingMessage.get().toBuilder(), clock).build()
             : openingMessage;
     ExchangeTracker tracker = ExchangeTracker.forDial(newTable);
     exchanges = tracker;
@@ -204,7 +202,20 @@ public final class Channel implements StreamListener {
         : getPeer();
   }
 
+  /** Omits the next state, which would repeat the answer that the peer already has. */
+  public void skipNextState() {
+    skipsNextState = true;
+  }
+
+  /** Returns true once after {@link #skipNextState}. */
+  public boolean takeStateSkip() {
+    boolean skips = skipsNextState;
+    skipsNextState = false;
+    return skips;
+  }
+
   public void sendMessage(SyncMessage.Builder message) {
+
     if (!featuresAnnounced && !message.hasProofRequest()) {
       featuresAnnounced = true;
       message.setFeatures(getState().getMachine().features().bits());
@@ -213,14 +224,10 @@ public final class Channel implements StreamListener {
       message.setActingDeviceId(getState().getSelf().bytes());
     }
     Clock clock = getState().getMachine().environment().clock();
-    boolean hasClockJumped =
-        Math.abs(clock.getWallMillis() - clock.getMonotonicMillis() - reportedClockOffsetMillis)
-            >= MIN_CLOCK_JUMP_MILLIS;
-    ByteString bytes =
-        (hasClockJumped && getState().isTrusted(getPeer())
-                ? addWallTime(message.build(), clock)
-                : message.build())
-            .toByteString();
+    if (clockReport.isDue(clock) && getState().isTrusted(getPeer())) {
+      clockReport.addWallTime(message, clock);
+    }
+    ByteString bytes = message.build().toByteString();
     sentBytes += bytes.size();
     if (heldMessages.isEmpty() && getState().getLog().isDurable()) {
       getStream().sendMessage(bytes);
@@ -252,6 +259,17 @@ public final class Channel implements StreamListener {
     if (handler != null) {
       handler.handleClose();
     }
+  }
+
+  /** Returns whether this is an accepted stream that works, and has no event queued. */
+  public boolean canDetach() {
+    return !connected && !suspected && !peerBlocked && peerActingId == null && events.isEmpty();
+  }
+
+  /** Gives the open stream back to its owner, without notifying the handler. */
+  public void detach() {
+    closed = true;
+    getTable().remove(this);
   }
 
   /** Closes the stream without notifying the handler. */
@@ -416,12 +434,6 @@ public final class Channel implements StreamListener {
       peerTimePending = false;
       getState().getMachine().confirmedClock().recordPeerTime(requireNonNull(findPeerWallMillis()));
     }
-  }
-
-  private SyncMessage addWallTime(SyncMessage message, Clock clock) {
-    long wallMillis = clock.getWallMillis();
-    reportedClockOffsetMillis = wallMillis - clock.getMonotonicMillis();
-    return message.toBuilder().setWallMillis(wallMillis).build();
   }
 
   private void recordRefusal(Refusal reason) {

@@ -36,6 +36,10 @@ final class EventQueue {
     groupExecutor.execute(this::runSlice);
   }
 
+  synchronized boolean isEmpty() {
+    return events.isEmpty();
+  }
+
   /** An event that throws ends all streams of the group, so no later one has to run. */
   private void runSlice() {
     long endMillis = nowMillis.getAsLong() + SLICE_MILLIS;

@@ -12,21 +12,17 @@ import java.util.concurrent.TimeUnit;
 public final class ExchangeTracker {
   private final ChannelTable channels;
   private final Clock clock;
+  private final ExchangeReplies replies;
   private long openingNumber;
   private long requestedNumber;
   private volatile long requestWallMillis;
   private long answeredNumber;
   private long batchWallMillis;
 
-  /** The first message of a peer is its request 0, unless it has another number. */
-  private long peerNumber = -1;
-
-  private long peerRequestMillis;
-  private boolean replyOwed;
-
   ExchangeTracker(ChannelTable channels) {
     this.channels = channels;
     clock = channels.getState().getMachine().environment().clock();
+    replies = new ExchangeReplies(clock);
     requestWallMillis = clock.getWallMillis();
     batchWallMillis = requestWallMillis;
   }
@@ -55,11 +51,7 @@ public final class ExchangeTracker {
   }
 
   public void handleMessage(SyncMessage message) {
-    if (message.getExchangeNumber() > peerNumber) {
-      peerNumber = message.getExchangeNumber();
-      peerRequestMillis = clock.getMonotonicMillis();
-      replyOwed = peerNumber > 0;
-    }
+    replies.recordRequest(message.getExchangeNumber());
     if (message.hasBatch()) {
       Batch batch = message.getBatch();
       answeredNumber =
@@ -76,19 +68,8 @@ public final class ExchangeTracker {
     }
   }
 
-  public boolean isReplyOwed() {
-    return replyOwed;
-  }
-
-  public void addReply(Batch.Builder batch) {
-    if (replyOwed || (peerNumber >= 0 && batch.getEntriesCount() > 0)) {
-      replyOwed = false;
-      batch
-          .setExchangeNumber(peerNumber)
-          .setExchangeAgeSeconds(
-              (int)
-                  TimeUnit.MILLISECONDS.toSeconds(clock.getMonotonicMillis() - peerRequestMillis));
-    }
+  public ExchangeReplies getReplies() {
+    return replies;
   }
 
   /** Returns the number of this machine's latest request, on any stream. */

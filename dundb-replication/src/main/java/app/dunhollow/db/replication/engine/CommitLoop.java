@@ -21,6 +21,7 @@ import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ExecutorWatchdog;
 import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -31,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -283,17 +286,59 @@ final class CommitLoop {
   /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
   @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
     Channel channel = Channel.createUnattached(this::queueEvent);
-    boolean queued =
-        tryExecute(
-            () -> {
-              if (!spaceProbe.isWaiting()) {
-                runEvent(() -> getEngine().acceptStream(channel, stream, opening));
-              }
-              if (engine == null || spaceProbe.isWaiting()) {
-                stream.close();
-              }
-            });
-    return queued ? channel : null;
+    return tryExecute(() -> attachStream(channel, stream, opening)) ? channel : null;
+  }
+
+  Channel attachStream(PeerStream stream, OpeningMessage opening) {
+    return attachStream(Channel.createUnattached(this::queueEvent), stream, opening);
+  }
+
+  private Channel attachStream(Channel channel, PeerStream stream, OpeningMessage opening) {
+    if (!spaceProbe.isWaiting()) {
+      runEvent(() -> getEngine().acceptStream(channel, stream, opening));
+    }
+    if (engine == null || spaceProbe.isWaiting()) {
+      stream.close();
+    }
+    return channel;
+  }
+
+  Channel resumeSession(SessionHandover session) {
+    Channel channel = Channel.createUnattached(this::queueEvent);
+    if (session.answered()) {
+      channel.skipNextState();
+    }
+    attachStream(
+        channel,
+        session.stream(),
+        new OpeningMessage(
+            OpeningMessage.PROTOCOL_VERSION, groupId, session.opening().toByteString()));
+    if (engine instanceof HostEngine host && !spaceProbe.isWaiting()) {
+      runEvent(() -> host.resumeSession(channel, session));
+    }
+    return channel;
+  }
+
+  @Nullable GroupHandover tryUnload(boolean keepsSessions) {
+    if (!(engine instanceof HostEngine host)
+        || flushQueued
+        || nextFlush != null
+        || spaceProbe.isWaiting()) {
+      return null;
+    }
+    AtomicReference<GroupHandover> handover = new AtomicReference<>();
+    runGuarded(() -> handover.set(host.tryHandOver(keepsSessions)));
+    if (handover.get() != null) {
+      reloadTimer.cancel();
+      stopEngine(createClosedException());
+    }
+    return handover.get();
+  }
+
+  void awaitOperation(
+      Consumer<Consumer<@Nullable RuntimeException>> operation,
+      Consumer<@Nullable RuntimeException> continuation) {
+    watchdog.awaitOperation(operation, continuation);
   }
 
   boolean tryExecute(Runnable task) {
@@ -411,6 +456,8 @@ final class CommitLoop {
       queueFlush();
     } else if (hostPolicy != null && currentEngine.isIdle()) {
       listener.onIdle();
+    } else if (hostPolicy != null) {
+      listener.onPassFinished();
     }
   }
 
@@ -427,6 +474,7 @@ final class CommitLoop {
     if (currentEngine != null) {
       currentEngine.channels.announceBlocked(blocked);
     }
+    listener.onBlockedChanged(blocked);
   }
 
   /** Runs {@code event} in a later task. Any thread. */
@@ -499,7 +547,7 @@ final class CommitLoop {
     }
   }
 
-  private boolean isClosed() {
+  boolean isClosed() {
     return queuedTaskCount.get() < 0;
   }
 

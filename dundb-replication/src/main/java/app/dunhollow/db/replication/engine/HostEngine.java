@@ -7,14 +7,23 @@ import app.dunhollow.db.replication.EntryForwarder;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.maintenance.LevelReporter;
 import app.dunhollow.db.replication.progress.DeviceSightings;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.HeadRecord;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncSession;
+import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.replication.topology.HostForwarding;
 import app.dunhollow.db.replication.topology.HostSync;
 import app.dunhollow.db.replication.topology.HostTopology;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -67,6 +76,68 @@ final class HostEngine extends SyncEngine {
   boolean appendFromHost(MachineId host, List<ByteString> entries, ByteString frontierHash) {
     beforeEvent();
     return forwarding.appendFromHost(host, entries, frontierHash);
+  }
+
+  /** Completes {@link #acceptStream} for a session that ran without the engine. */
+  void resumeSession(Channel channel, SessionHandover handover) {
+    Batch batch = handover.batch();
+    // A handshake would discard the device's next batches.
+    if (handover.answered() && sessions.stream().noneMatch(each -> each.getChannel() == channel)) {
+      channel.close();
+    } else if (batch != null) {
+      channel.dispatchMessage(SyncMessage.newBuilder().setBatch(batch).build().toByteString());
+    }
+    if (handover.confirmed()) {
+      channel.onConfirmed();
+    }
+    if (handover.stalled()) {
+      channel.onStallChanged(true);
+    }
+  }
+
+  /** See {@link Replica#tryUnload}. The caller closes this engine unless the result is null. */
+  @Nullable GroupHandover tryHandOver(boolean keepsSessions) {
+    beforeEvent();
+    if (needsAnotherPass()
+        || !state.canSync()
+        || topology.hasSync()
+        || repair.isPending()
+        || needsEngineForComponents()
+        || state.getGate().getLastDetachedNumber() > 0
+        || channels.getOpen().size() != sessions.size()) {
+      // A pause has ended the streams outside an event.
+      if (needsAnotherPass()) {
+        loop.execute(() -> {});
+      }
+      return null;
+    }
+    boolean devicesNeedEngine =
+        snapshotDemand.hasOpenDemand()
+            || !ObjectLookup.listPartialDownloads(state).isEmpty()
+            || forwarding.computeReplicationLimit() < Long.MAX_VALUE;
+    if (!sessions.isEmpty()
+        && (!keepsSessions
+            || devicesNeedEngine
+            || !requireNonNull(catchUp).canAdmit()
+            || snapshotScheduler.isRequestDue())) {
+      return null;
+    }
+    List<SessionHandover> handovers = new ArrayList<>(sessions.size());
+    for (SyncSession session : sessions) {
+      SessionHandover handover = session.createHandover();
+      if (handover == null) {
+        return null;
+      }
+      handovers.add(handover);
+    }
+    HeadRecord head = HeadBuilder.buildHead(state, policy, devicesNeedEngine);
+    if (head == null) {
+      return null;
+    }
+    saveProgress();
+    state.getStore().putMessage(RecordType.HEAD.createKey(), head);
+    sessions.forEach(session -> session.getChannel().detach());
+    return new GroupHandover(head, state.getStore(), state.getLog(), handovers);
   }
 
   /** See {@link Replica#syncWithHosts}. */

@@ -17,9 +17,11 @@ import app.dunhollow.db.replication.LocalCommit;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EarlyStream;
 import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
@@ -32,6 +34,7 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +163,37 @@ public final class Replica {
   /** Queues {@code task} before {@link #closeIfIdle}, or returns false after it. Any thread. */
   public boolean tryExecute(Runnable task) {
     return loop.tryExecute(task);
+  }
+
+  /** On a host: handles a stream that a peer has opened, and returns its listener. */
+  public Channel attachStream(PeerStream stream, OpeningMessage opening) {
+    return loop.attachStream(stream, opening);
+  }
+
+  /** On a host: like {@link #attachStream}, for a session that ran without the engine. */
+  public Channel resumeSession(SessionHandover session) {
+    return loop.resumeSession(session);
+  }
+
+  /**
+   * On a host: unloads the engine, or returns null if it has work or a stream that a head record
+   * cannot take over, or any stream although not {@code keepsSessions}. The next use loads it
+   * again, and must follow the last use of the result.
+   */
+  public @Nullable GroupHandover tryUnload(boolean keepsSessions) {
+    return loop.tryUnload(keepsSessions);
+  }
+
+  /** See {@code ExecutorWatchdog.awaitOperation}. */
+  public void awaitOperation(
+      Consumer<Consumer<@Nullable RuntimeException>> operation,
+      Consumer<@Nullable RuntimeException> continuation) {
+    loop.awaitOperation(operation, continuation);
+  }
+
+  /** Any thread. */
+  public boolean isClosed() {
+    return loop.isClosed();
   }
 
   /** Loads the replica if necessary, and queues a pass. */

@@ -296,6 +296,10 @@ abstract class SyncEngine implements ChannelTable.Listener {
     return channels.getOpen().isEmpty() && !needsAnotherPass();
   }
 
+  final boolean needsEngineForComponents() {
+    return components.stream().anyMatch(SyncComponent::needsEngine);
+  }
+
   /** Buffers the cursors and confirmations that are otherwise saved after a delay. */
   void saveProgress() {
     progressRecords.saveRecords();

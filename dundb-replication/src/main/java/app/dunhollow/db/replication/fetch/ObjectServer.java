@@ -76,6 +76,10 @@ public final class ObjectServer {
         .or(pushed);
   }
 
+  public boolean hasAnyTransfer() {
+    return !transfers.isEmpty();
+  }
+
   /** Returns whether the peer has yet to finish a transfer for {@code purpose}. */
   public boolean hasTransfer(ObjectPurpose purpose) {
     return !transfers.isEmpty()

@@ -120,6 +120,11 @@ public final class LimitedAdmissions implements SyncComponent {
     }
   }
 
+  @Override
+  public boolean needsEngine() {
+    return isActive();
+  }
+
   /** Advances the proposers. Their own votes become durable with the next commit. */
   public void proposeClaims() {
     if (!sessions.isEmpty()) {

@@ -75,6 +75,10 @@ final class HostSnapshots {
     }
   }
 
+  boolean isRequestDue() {
+    return sessions.stream().anyMatch(HostSnapshots::canBuild) && timer.isAttemptPendingOrNear();
+  }
+
   /**
    * Asks the writers in rotation. If {@code urgent}, the first is the admin with the latest control
    * record, which probably waits for the snapshot of its invitation.

@@ -87,6 +87,12 @@ public final class LevelReporter implements SyncComponent {
     }
   }
 
+  @Override
+  public boolean needsEngine() {
+    return reportedHosts.values().stream()
+        .anyMatch(readyHosts -> readyHosts.size() < state.getMembership().getHosts().size());
+  }
+
   private LevelReport.Builder describeSightings(LevelQuery query) {
     Set<Long> prefixes = new HashSet<>(query.getDevicesList());
     LevelReport.Builder report = LevelReport.newBuilder();

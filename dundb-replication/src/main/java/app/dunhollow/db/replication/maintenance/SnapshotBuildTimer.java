@@ -4,9 +4,10 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a machine starts its next attempt to replace the snapshot that serves joins. */
-final class SnapshotBuildTimer {
+public final class SnapshotBuildTimer {
   /** In a quiet group, a join's log tail stays below this fraction of the snapshot. */
   private static final int QUIET_TAIL_DIVISOR = 16;
 
@@ -52,12 +53,30 @@ final class SnapshotBuildTimer {
   /** Returns the size of the commits after the current snapshot, relative to the quiet limit. */
   double getTailRatio() {
     StoredSnapshot current = state.getSnapshots().getCurrent();
-    if (current == null) {
-      return (double) commitBytes / MIN_QUIET_TAIL_BYTES;
-    }
-    long limitBytes =
-        Math.max(MIN_QUIET_TAIL_BYTES, current.getManifest().getByteCount() / QUIET_TAIL_DIVISOR);
-    return (double) (commitBytes - current.getState().getCoveredCommitBytes()) / limitBytes;
+    return (double) (commitBytes - getCoveredBytes(current)) / computeTailLimit(current);
+  }
+
+  /** Returns the log's total of commit bytes from which a {@code quiet} or busy group builds. */
+  public static long computeDueBytes(ReplicaState state, boolean quiet) {
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    return getCoveredBytes(current) + (quiet ? 1 : BUSY_TAIL_FACTOR) * computeTailLimit(current);
+  }
+
+  private static long getCoveredBytes(@Nullable StoredSnapshot snapshot) {
+    return snapshot == null ? 0 : snapshot.getState().getCoveredCommitBytes();
+  }
+
+  private static long computeTailLimit(@Nullable StoredSnapshot snapshot) {
+    return Math.max(
+        MIN_QUIET_TAIL_BYTES,
+        snapshot == null ? 0 : snapshot.getManifest().getByteCount() / QUIET_TAIL_DIVISOR);
+  }
+
+  /** Returns false if further commits, or a pause after them, must precede the next attempt. */
+  boolean isAttemptPendingOrNear() {
+    return startWeight == state.getSnapshots().getCurrentWeight()
+        || getTailRatio() >= BUSY_TAIL_FACTOR
+        || (getTailRatio() >= 1 && snapshotDemand.getLastJoinMillis() > lastStartMillis);
   }
 
   /** An {@code urgent} attempt waits only for the timeout of the pending one. */

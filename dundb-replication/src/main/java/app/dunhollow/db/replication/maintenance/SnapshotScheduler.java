@@ -103,6 +103,11 @@ public final class SnapshotScheduler {
     digests.compareDigests();
   }
 
+  /** On a host: returns whether it awaits a connected writer's snapshot, or is about to ask. */
+  public boolean isRequestDue() {
+    return requireNonNull(hostSnapshots).isRequestDue();
+  }
+
   /** Returns null unless an open invitation needs a snapshot that exceeds a limit. */
   public @Nullable ReplicaError findBuildError() {
     String message = builder.getLimitMessage();

@@ -23,12 +23,19 @@ public final class DeviceSightings {
 
   /** Records that {@code device} was in use {@code ageDays} ago, unless a later day is known. */
   public void recordSighting(MachineId device, long ageDays) {
-    ConfirmedClock.Interval now = state.getMachine().confirmedClock().readInterval();
     CursorRecord cursor = cursors.getCursor(device);
-    if (now != null && toDay(now.latestMillis()) - ageDays > cursor.getSeenDay()) {
-      cursors.updateCursor(
-          device, cursor.toBuilder().setSeenDay(toDay(now.latestMillis()) - ageDays).build());
+    CursorRecord seen = addSighting(cursor, state.getMachine().confirmedClock(), ageDays);
+    if (!seen.equals(cursor)) {
+      cursors.updateCursor(device, seen);
     }
+  }
+
+  /** Returns a device's {@code cursor} after {@link #recordSighting}. */
+  public static CursorRecord addSighting(CursorRecord cursor, ConfirmedClock clock, long ageDays) {
+    ConfirmedClock.Interval now = clock.readInterval();
+    return now != null && toDay(now.latestMillis()) - ageDays > cursor.getSeenDay()
+        ? cursor.toBuilder().setSeenDay(toDay(now.latestMillis()) - ageDays).build()
+        : cursor;
   }
 
   /** Starts to count the absence of {@code device}; a new entry of that device is a sighting. */

@@ -44,17 +44,22 @@ public final class PeerCursors {
    * @param durable false for a passive session, whose cursor is not worth a disk write
    */
   public void recordBatch(MachineId peer, Batch batch, boolean durable) {
+    CursorRecord cursor = advanceCursor(getCursor(peer), batch);
+    if (!cursor.equals(cursors.put(peer, cursor)) && durable) {
+      records.putRecord(createCursorKey(peer), cursor);
+    }
+  }
+
+  /** Returns {@code cursor} after a {@code batch} whose entries are stored. */
+  public static CursorRecord advanceCursor(CursorRecord cursor, Batch batch) {
     CursorRecord.Builder builder =
-        getCursor(peer).toBuilder().setReceived(batch.getPosition()).clearKnowsRemoval();
+        cursor.toBuilder().setReceived(batch.getPosition()).clearKnowsRemoval();
     // Only the end of the peer's log is sure to follow what the peer received from this machine.
     if (!batch.getMore()) {
       builder.setConfirmedPosition(
           Math.max(builder.getConfirmedPosition(), batch.getStoredPosition()));
     }
-    CursorRecord cursor = builder.build();
-    if (!cursor.equals(cursors.put(peer, cursor)) && durable) {
-      records.putRecord(createCursorKey(peer), cursor);
-    }
+    return builder.build();
   }
 
   /**
@@ -162,7 +167,7 @@ public final class PeerCursors {
     records.putRecord(createCursorKey(peer), cursor);
   }
 
-  private static ByteString createCursorKey(MachineId peer) {
+  public static ByteString createCursorKey(MachineId peer) {
     return RecordType.CURSOR.createKey().concat(peer.bytes());
   }
 }

@@ -81,8 +81,12 @@ public final class HostQuota {
     if (policy == null || isFleetHost(peer)) {
       return null;
     }
-    long remainingBytes = Math.max(0, getQuotaBytes(policy) - state.countLogBytes());
-    return remainingBytes < MAX_ANNOUNCED_BYTES ? remainingBytes : null;
+    return findAnnouncedBytes(getQuotaBytes(policy) - state.countLogBytes());
+  }
+
+  /** Returns null unless a device should be told that only {@code remainingBytes} more fit. */
+  public static @Nullable Long findAnnouncedBytes(long remainingBytes) {
+    return remainingBytes < MAX_ANNOUNCED_BYTES ? Math.max(0, remainingBytes) : null;
   }
 
   /** Membership changes are accepted past the quota, up to the limit for control records. */
@@ -104,7 +108,7 @@ public final class HostQuota {
     return policy != null && policy.getHostList().containsHost(peer);
   }
 
-  private long getQuotaBytes(HostPolicy hostPolicy) {
+  public long getQuotaBytes(HostPolicy hostPolicy) {
     GroupHosting hosting = findFleetChange(state.getMembership());
     if (hosting != null) {
       return hosting.getQuotaBytes();

@@ -7,6 +7,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -29,6 +30,7 @@ public final class Confirmations {
   private long sentStoredPosition;
   private long replicatedPosition;
   private long peerStoredPosition;
+  private long peerReportedPosition;
   private long repeatablePosition;
   private boolean replyOwed;
   private boolean caughtUp;
@@ -82,6 +84,7 @@ public final class Confirmations {
     caughtUp = false;
     recordPeerPositions(batch.getStoredPosition(), batch.getReplicatedPosition());
     peerAwaitsSnapshot = batch.getAwaitsSnapshot();
+    peerReportedPosition = batch.getStoredPosition();
     peerCannotBuild = batch.getCannotBuildSnapshot();
   }
 
@@ -153,6 +156,20 @@ public final class Confirmations {
     return replyOwed
         || (sentAwaitsSnapshot && !awaitsSnapshot())
         || (sentCannotBuild != null && sentCannotBuild != cannotBuildSnapshot());
+  }
+
+  long getSentStoredPosition() {
+    return sentStoredPosition;
+  }
+
+  /** Returns a batch that would restore the peer's reports and its requests to this host. */
+  Batch describePeerBatch(LogPosition peerPosition) {
+    return Batch.newBuilder()
+        .setPosition(peerPosition)
+        .setStoredPosition(peerReportedPosition)
+        .setConfirmationRequested(!awaitedBatches.isEmpty())
+        .setCannotBuildSnapshot(peerCannotBuild)
+        .build();
   }
 
   boolean hasUnsentPosition() {

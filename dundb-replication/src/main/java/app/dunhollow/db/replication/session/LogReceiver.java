@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CommitOffer;
+import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -42,7 +43,7 @@ public final class LogReceiver {
   private boolean awaitingRestart;
   private boolean caughtUp;
   private boolean hasCompletedDownload;
-  private long peerPosition;
+  private LogPosition peerPrefix = LogPosition.getDefaultInstance();
 
   public LogReceiver(
       ReplicaState state,
@@ -67,7 +68,11 @@ public final class LogReceiver {
 
   /** Returns the prefix of the peer's log that has been stored or refused. */
   long getPeerPosition() {
-    return peerPosition;
+    return peerPrefix.getPosition();
+  }
+
+  LogPosition getPeerPrefix() {
+    return peerPrefix;
   }
 
   /** Returns whether this machine holds everything that the peer has announced. */
@@ -114,7 +119,7 @@ public final class LogReceiver {
       snapshots.discardControls();
       return;
     }
-    peerPosition = batch.getPosition().getPosition();
+    peerPrefix = batch.getPosition();
     if (batch.getEntriesCount() > 0) {
       checkInput(!snapshots.hasStagedControls(), "Entries follow an incomplete snapshot");
       List<Entry> entries = validator.authenticateEntries(batch.getEntriesList());

@@ -232,6 +232,11 @@ public final class LogSender {
     return endAnnounced;
   }
 
+  /** Returns whether the latest batch has announced the present end of the log. */
+  boolean hasAnnouncedAll() {
+    return endAnnounced && announcedPosition.getPosition() == log.getEnd();
+  }
+
   /** Returns whether the peer has named entries that this log lacked. */
   public boolean hasUnknownPeerTips() {
     return !unknownPeerTips.isEmpty();
@@ -323,7 +328,8 @@ public final class LogSender {
 
   /** Sends a batch without entries if a confirmation or a position is due. */
   void sendPositions() {
-    if (confirmations.isReplyOwed() || (endAnnounced && channel.getExchanges().isReplyOwed())) {
+    if (confirmations.isReplyOwed()
+        || (endAnnounced && channel.getExchanges().getReplies().isReplyOwed())) {
       sendBatch(Batch.newBuilder(), 0);
     } else if (confirmations.hasUnsentPosition()
         || (endAnnounced && hasSentAll() && position != announcedPosition.getPosition())) {
@@ -537,7 +543,7 @@ public final class LogSender {
         .setWithheldBytes(allowance.getWithheldBytes())
         .addAllAssumed(EntryId.toMessages(unsentAssumptions));
     confirmations.addToBatch(batch);
-    channel.getExchanges().addReply(batch);
+    channel.getExchanges().getReplies().addReply(batch);
     unsentAssumptions.clear();
     restarted = false;
     positionDeadlineMillis = Long.MAX_VALUE;

@@ -8,14 +8,12 @@ import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.EntryReference;
-import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.PartialDownload;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 
 /** Describes this machine's log to a peer: by its frontier, its changes, or only a hash. */
@@ -28,8 +26,6 @@ public final class LogSummarizer {
 
   /** A log that has not changed for this long probably equals the peer's. */
   private static final long IDLE_MILLIS = 60_000;
-
-  private static final int MAX_SMALL_TIP_COUNT = 32;
 
   /** With the handshake, this many tips stay below 2 KB. */
   private static final int MAX_EMPTY_RECONNECT_TIP_COUNT = 16;
@@ -140,7 +136,7 @@ public final class LogSummarizer {
 
   /** A complete frontier also works if a restored or cloned disk has made the cursor void. */
   boolean isFrontierSmall() {
-    return state.getAncestry().getTipCount() <= MAX_SMALL_TIP_COUNT;
+    return LogSummaries.isFrontierSmall(state.getAncestry());
   }
 
   /**
@@ -173,9 +169,7 @@ public final class LogSummarizer {
     if (peerSummary.hasFrontierHash()) {
       return peerSummary.getFrontierHash().equals(getFrontierHash());
     }
-    return peerSummary.getComplete()
-        && peerSummary.getTipsCount() == state.getAncestry().getTipCount()
-        && new HashSet<>(peerSummary.getTipsList()).containsAll(listTipsAfter(0));
+    return LogSummaries.matchesTips(peerSummary, state.getAncestry());
   }
 
   /**
@@ -188,25 +182,18 @@ public final class LogSummarizer {
   }
 
   private LogSummary.Builder describeTips(CursorRecord cursor, boolean complete) {
-    LogPosition logEnd = state.getLog().getPrefix();
     LogSummary.Builder summary =
-        LogSummary.newBuilder()
-            .setComplete(complete)
+        LogSummaries.describeTips(state.getLog(), cursor, complete)
             .addAllInvalidSnapshotIds(invalidSnapshotIds)
             .setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
-            .setLogEnd(complete ? logEnd : logEnd.toBuilder().clearRunningHash().build())
-            .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
-            .addAllTips(listTipsAfter(complete ? 0 : cursor.getConfirmedPosition()));
+            .setSnapshotWeight(state.getSnapshots().getCurrentWeight());
     for (StoredObjects objects : ObjectLookup.listPartialDownloads(state)) {
       summary.addPartialDownloads(
           PartialDownload.newBuilder()
               .setSet(objects.getId())
               .setStoredCount(objects.findFirstMissing()));
     }
-    if (summary.getTipsCount() > 0) {
-      summary.setMeanEntryBytes(state.getLog().estimateEntryBytes());
-    }
-    return cursor.hasReceived() ? summary.setCursor(cursor.getReceived()) : summary;
+    return summary;
   }
 
   private List<EntryReference> listTipsAfter(long position) {

@@ -217,6 +217,11 @@ public final class SnapshotDemand {
     return invitationPosition > 0 && !servedInvitationIds.isEmpty();
   }
 
+  /** On a host: returns whether an open invitation lacks its snapshot here or on a majority. */
+  public boolean hasOpenDemand() {
+    return isMajorityWaiting() || !openInvitations.isEmpty();
+  }
+
   private void countServedHosts() {
     if (invitationPosition == 0) {
       return;

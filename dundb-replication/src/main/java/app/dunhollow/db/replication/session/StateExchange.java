@@ -148,7 +148,7 @@ public final class StateExchange {
       cursors.recordEqualLog(session.getPeer(), summary.getLogEnd(), /* durable= */ false);
       sendState(summarizer.describeEqualLog(session.getPeer()));
     } else if (!summary.hasFrontierHash()) {
-      sendState(describeSummary(needsCompleteAnswer(summary)));
+      sendState(describeSummary(LogSummaries.needsCompleteAnswer(summary, replicaState.getLog())));
     } else {
       hashMismatch = true;
       sendState(isWorthComparing() ? describeSummary(summarizer.isFrontierSmall()) : null);
@@ -224,15 +224,6 @@ public final class StateExchange {
     }
   }
 
-  /**
-   * A peer without a valid cursor has a new or restored disk, so this side's cursor is void too.
-   */
-  private boolean needsCompleteAnswer(LogSummary summary) {
-    return !summary.hasCursor()
-        || !replicaState.getLog().hasPrefix(summary.getCursor())
-        || (summary.getTipsCount() > 0 && summarizer.isFrontierSmall());
-  }
-
   private boolean isUpstreamSending() {
     return sessions.stream()
             .anyMatch(
@@ -267,6 +258,9 @@ public final class StateExchange {
   }
 
   private void sendState(LogSummary.@Nullable Builder summary) {
+    if (session.getChannel().takeStateSkip()) {
+      return;
+    }
     SessionState.Builder state =
         SessionState.newBuilder().setRoute(route).setHashMismatch(hashMismatch);
     hashMismatch = false;

@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelHandler;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.fetch.ObjectServer;
 import app.dunhollow.db.replication.fetch.OfferSender;
@@ -35,6 +36,9 @@ public final class SyncSession implements ChannelHandler {
 
   /** One round trip at 900 ms. */
   private static final long CONFIRMATION_MILLIS = 2_000;
+
+  /** Covers the reply to a digest announcement, and the sharing of a snapshot in a classroom. */
+  private static final long COMPONENT_HOLD_MILLIS = 60_000;
 
   /** The parts of a session that send this machine's log. */
   public record Sending(
@@ -81,6 +85,9 @@ public final class SyncSession implements ChannelHandler {
 
   private boolean peerIsHost;
   private boolean peerRefusedCommits;
+
+  /** Until then, a component may keep state for a message of this session. */
+  private long componentHoldMillis = Long.MIN_VALUE;
 
   private final TransferProgress transferProgress = new TransferProgress();
 
@@ -324,6 +331,43 @@ public final class SyncSession implements ChannelHandler {
     return refusedItems;
   }
 
+  /** On a host: returns null unless this is a device's session in which only batches are due. */
+  public @Nullable SessionHandover createHandover() {
+    boolean ordinary =
+        state.getMembership().getRole(peer) != null
+            && !peerIsHost
+            && SessionHandover.isOrdinaryRoute(getPeerRoute())
+            && getRoute().equals(Route.getDefaultInstance())
+            && sendPolicy.isSendingWithoutLimit()
+            && !peerRefusedCommits
+            && !filter.hasRefused()
+            && !optionalSnapshots.isAwaitingBuild()
+            && componentHoldMillis != Long.MAX_VALUE
+            && loop.pollDeadline(componentHoldMillis);
+    boolean quiet =
+        channel.canDetach()
+            && isCaughtUp()
+            && !isServingJoin()
+            && sender.hasAnnouncedAll()
+            && !server.hasAnyTransfer()
+            && !snapshotReceiver.hasOptionalDownload();
+    if (!ordinary || !quiet) {
+      return null;
+    }
+    return new SessionHandover(
+        channel.getStream(),
+        SessionHandover.createOpening(
+            getPeerRoute(),
+            state.getLog().getPrefix(),
+            confirmations.getSentStoredPosition(),
+            channel.getPeerFeatures(),
+            channel.getExchanges().getReplies().getPeerNumber()),
+        confirmations.describePeerBatch(receiver.getPeerPrefix()),
+        /* answered= */ true,
+        channel.isBidirectional(),
+        channel.isStalled());
+  }
+
   /** Sends whatever is due. The log must be durable. */
   public void sendPending(long awaitedPosition, boolean holdFanOut) {
     exchange.sendPendingState();
@@ -393,6 +437,15 @@ public final class SyncSession implements ChannelHandler {
       }
 
       default -> {
+        if (message.getKindCase() != SyncMessage.KindCase.KIND_NOT_SET
+            && !message.hasLevelQuery()) {
+          componentHoldMillis =
+              Math.max(
+                  componentHoldMillis,
+                  message.hasReplayRequest()
+                      ? Long.MAX_VALUE
+                      : loop.getNowMillis() + COMPONENT_HOLD_MILLIS);
+        }
         // No component handles a repeated handshake message, or a kind from a later release.
         for (SyncComponent component : components) {
           component.handleMessage(this, message);

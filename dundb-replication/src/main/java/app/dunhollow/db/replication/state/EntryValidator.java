@@ -6,6 +6,8 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.crypto.SignatureBatch;
 import app.dunhollow.db.core.crypto.SignatureVerifier;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
@@ -38,12 +40,19 @@ public final class EntryValidator {
     List<Entry> entries = new ArrayList<>(serializedEntries.size());
     serializedEntries.forEach(bytes -> entries.add(Entry.parse(state.getGroupId(), bytes)));
     boolean fromHost = state.hasFounding() && state.getMembership().isHost(forwarder);
+    verifySignatures(
+        entries, state.getAncestry(), fromHost, state.getMachine().environment().scheduler());
+    return entries;
+  }
+
+  /** The part of {@link #authenticateEntries} that follows the parsing. */
+  public static void verifySignatures(
+      List<Entry> entries, Ancestry ancestry, boolean fromHost, Scheduler scheduler) {
     Set<EntryId> authenticatedParents = new HashSet<>();
-    SignatureBatch signatures = state.createSignatureBatch();
+    SignatureBatch signatures = new SignatureBatch(scheduler);
     for (int index = entries.size() - 1; index >= 0; index--) {
       Entry entry = entries.get(index);
-      if (!authenticatedParents.remove(entry.getId())
-          && !state.getAncestry().containsEntry(entry.getId())) {
+      if (!authenticatedParents.remove(entry.getId()) && !ancestry.containsEntry(entry.getId())) {
         entry.checkSignature(signatures);
       }
       if (fromHost) {
@@ -51,7 +60,6 @@ public final class EntryValidator {
       }
     }
     checkInput(signatures.verifyAll(), "Entry has an invalid signature");
-    return entries;
   }
 
   /** Checks an authenticated, new {@code entry} that another host has sent outside a session. */

@@ -289,7 +289,7 @@ public final class Gate {
   }
 
   /** See {@link DetachedItems}. */
-  long getLastDetachedNumber() {
+  public long getLastDetachedNumber() {
     return record.getLastDetachedNumber();
   }
 

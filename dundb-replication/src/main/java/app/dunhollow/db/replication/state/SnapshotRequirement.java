@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import com.google.protobuf.ByteString;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,9 +65,7 @@ public final class SnapshotRequirement {
     }
     Map<Long, Long> held = new TreeMap<>();
     sequences.accept((chain, sequence) -> addSequence(held, chain, sequence));
-    Map<Long, Long> required = new TreeMap<>(invitation.getCommitSequencesMap());
-    required.putAll(invitation.getSnapshotSequencesMap());
-    return required.entrySet().stream()
+    return listRequiredSequences(invitation).entrySet().stream()
         .allMatch(author -> held.getOrDefault(author.getKey(), 0L) >= author.getValue());
   }
 
@@ -82,6 +81,27 @@ public final class SnapshotRequirement {
             snapshot ->
                 !invalidIds.contains(snapshot.getManifest().getId())
                     && isMetBySnapshot(invitation, snapshot));
+  }
+
+  /**
+   * Returns a record for which {@link #excludesEntry} holds if it does for one of {@code
+   * invitations}.
+   */
+  public static InvitationRecord combineRequirements(Collection<InvitationRecord> invitations) {
+    Map<Long, Long> combined = new TreeMap<>();
+    for (InvitationRecord invitation : invitations) {
+      if (invitation.getRequiresSnapshot()) {
+        listRequiredSequences(invitation)
+            .forEach((author, sequence) -> combined.merge(author, sequence, Math::max));
+      }
+    }
+    return InvitationRecord.newBuilder().putAllSnapshotSequences(combined).build();
+  }
+
+  private static Map<Long, Long> listRequiredSequences(InvitationRecord invitation) {
+    Map<Long, Long> required = new TreeMap<>(invitation.getCommitSequencesMap());
+    required.putAll(invitation.getSnapshotSequencesMap());
+    return required;
   }
 
   /** Returns whether {@code item} can contain values that {@code invitation} must not reveal. */

@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 
 /** The key ranges of a group's store. Each key starts with the byte of its type. */
 public enum RecordType {
+  /** On a host: the only {@code HeadRecord}; may be outdated or missing. */
+  HEAD('A'),
   /** Branch index to {@code BranchRecord}. */
   BRANCH('B'),
   /** Log position to a second copy of the {@code LogItem} of a control record. */
@@ -81,9 +83,12 @@ public enum RecordType {
     return key.substring(1).asReadOnlyByteBuffer().getLong();
   }
 
-  /** Returns whether losing the latest value of {@code key} costs nothing but resends. */
+  /** Returns whether losing the latest value of {@code key} costs nothing but resends or a load. */
   public static boolean isExpendable(ByteString key) {
-    return CURSOR.matchesKey(key) || PROGRESS.matchesKey(key) || OVERWRITE.matchesKey(key);
+    return HEAD.matchesKey(key)
+        || CURSOR.matchesKey(key)
+        || PROGRESS.matchesKey(key)
+        || OVERWRITE.matchesKey(key);
   }
 
   public boolean matchesKey(ByteString key) {

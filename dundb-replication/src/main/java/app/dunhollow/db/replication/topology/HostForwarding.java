@@ -69,7 +69,7 @@ public final class HostForwarding {
    */
   public boolean appendFromHost(
       MachineId host, List<ByteString> serializedEntries, ByteString frontierHash) {
-    if (!isLiveHost() || !state.getMembership().isHost(host)) {
+    if (!isLiveHost(state) || !state.getMembership().isHost(host)) {
       return false;
     }
     // A receipt that this host appends meanwhile has to reach the others.
@@ -118,7 +118,7 @@ public final class HostForwarding {
 
   /** Returns whether the forwarder would work once this host has synced with {@code otherHosts}. */
   boolean isAvailable(List<Endpoint> otherHosts) {
-    return forwarder != null && isLiveHost() && forwarder.canReachHosts(otherHosts);
+    return forwarder != null && isLiveHost(state) && forwarder.canReachHosts(otherHosts);
   }
 
   /** Does what {@link #isSyncDue} reports, and returns true, unless that needs sessions. */
@@ -167,7 +167,7 @@ public final class HostForwarding {
   }
 
   /** See {@link ClosureConfirmations#computeLimit}. */
-  long computeReplicationLimit() {
+  public long computeReplicationLimit() {
     return closures.computeLimit();
   }
 
@@ -199,7 +199,8 @@ public final class HostForwarding {
     return state.getSnapshots().getCurrentWeight() != snapshotWeight;
   }
 
-  private boolean isLiveHost() {
+  /** Returns whether this machine is a present host of a group that takes commits. */
+  public static boolean isLiveHost(ReplicaState state) {
     return state.hasFounding()
         && state.getMembership().isHost(state.getSelf())
         && !state.getMembership().isDeleted()

@@ -149,8 +149,13 @@ public final class HostTopology {
     return position;
   }
 
+  /** Returns whether the group needs sessions with its other hosts. */
+  public boolean hasSync() {
+    return syncRequested || !syncs.isEmpty();
+  }
+
   public boolean isSyncPending() {
-    return (syncRequested || !syncs.isEmpty() || forwarding.isPending()) && state.canSync();
+    return (hasSync() || forwarding.isPending()) && state.canSync();
   }
 
   /** Returns the prefix of this log that a majority of the group's hosts has stored. */
@@ -187,11 +192,14 @@ public final class HostTopology {
             .toArray());
   }
 
-  private long selectMajorityPosition(long[] positions) {
+  /** Returns the greatest position that a majority of {@code positions} reaches, and sorts them. */
+  public static long findMajorityPosition(long[] positions) {
     Arrays.sort(positions);
-    return positions.length == 0
-        ? 0
-        : Math.min(positions[(positions.length - 1) / 2], forwarding.computeReplicationLimit());
+    return positions.length == 0 ? 0 : positions[(positions.length - 1) / 2];
+  }
+
+  private long selectMajorityPosition(long[] positions) {
+    return Math.min(findMajorityPosition(positions), forwarding.computeReplicationLimit());
   }
 
   public void updateDials() {

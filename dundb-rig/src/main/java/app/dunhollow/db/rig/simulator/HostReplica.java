@@ -23,6 +23,10 @@ final class HostReplica extends SimulatedReplica {
     replaceStore(new MemoryGroupStore());
   }
 
+  GroupStore copyStore() {
+    return store.copy();
+  }
+
   void saveBackup() {
     backup = store.copy();
   }

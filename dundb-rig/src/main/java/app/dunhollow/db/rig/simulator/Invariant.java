@@ -49,6 +49,9 @@ public enum Invariant {
 
   /** A returning host that reaches the others knows their writes and removals when it answers. */
   NO_STALE_ANSWER,
+
+  /** A host's head record, and each answer from it, equal those of its engine. */
+  HEAD_EQUALS_ENGINE,
   /** Connected members agree on members, roles and invitations, and an admin remains. */
   EQUAL_MEMBERSHIP,
 

@@ -70,12 +70,12 @@ final class SimulatedHost extends SimulatedMachine {
     if (diskCreatedAtMillis == null) {
       diskCreatedAtMillis = machine.startedAtMillis();
     }
-    var unused =
-        new HostService(
+    new HostService(
             machine.withDiskCreatedAt(diskCreatedAtMillis),
             getHostList(),
             new SimulatedHostStorage(this),
-            list -> storedList = list);
+            list -> storedList = list)
+        .setHeadObserver(new HeadCheck(this, machine));
   }
 
   @Override

@@ -1,0 +1,127 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.HeadRecord;
+import app.dunhollow.db.replication.state.EntryValidator;
+import app.dunhollow.db.replication.state.SnapshotRequirement;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A group's valid {@link HeadRecord} and its log. Confined to the group's executor. */
+record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
+  /** Returns null unless {@code groupStore}, which {@code store} wraps, has a valid record. */
+  static @Nullable GroupHead load(GroupId groupId, RecordStore store, GroupStore groupStore) {
+    try {
+      HeadRecord record = store.getMessageOrEmpty(RecordType.HEAD.createKey(), HeadRecord.parser());
+      if (!record.hasPrefix()) {
+        return null;
+      }
+      GroupHead head = new GroupHead(groupId, record, new EntryLog(store));
+      return head.matchesLog()
+              && head.computeDigest().equals(groupStore.get(HostStorage.DIGEST_KEY))
+          ? head
+          : null;
+    } catch (CorruptRecordException e) {
+      return null;
+    }
+  }
+
+  ByteString computeDigest() {
+    return HostStorage.createDigest(
+        log.getAncestry().computeFrontierDigest(), record.getSnapshotWeight());
+  }
+
+  boolean isWriter(MachineId device) {
+    return Collections.binarySearch(record.getWritersList(), device.bytes(), Bytes.ORDER) >= 0;
+  }
+
+  boolean isMember(MachineId device) {
+    return isWriter(device)
+        || Collections.binarySearch(record.getReadersList(), device.bytes(), Bytes.ORDER) >= 0;
+  }
+
+  long getRemainingQuotaBytes() {
+    return record.getMaxLogBytes() - log.getCommitBytes() - log.getControlBytes();
+  }
+
+  /**
+   * Returns the authenticated entries, or null unless each is in the log or is an ordinary commit:
+   * unsplit, by a present writer, within the quota, and directly after the only tip of its chain.
+   * The engine decides all other cases, and reports invalid input.
+   */
+  @Nullable List<Entry> validateCommits(
+      List<ByteString> serializedEntries, boolean fromHost, Scheduler scheduler) {
+    Ancestry ancestry = log.getAncestry();
+    List<Entry> entries = new ArrayList<>(serializedEntries.size());
+    Map<ChainId, List<EntryId>> tips = new HashMap<>();
+    long remainingBytes = getRemainingQuotaBytes();
+    try {
+      for (ByteString bytes : serializedEntries) {
+        Entry entry = Entry.parse(groupId, bytes);
+        entries.add(entry);
+        if (!ancestry.containsEntry(entry.getId())) {
+          ChainId chain = entry.getId().chain();
+          List<EntryId> parents = tips.computeIfAbsent(chain, ancestry::getTips);
+          remainingBytes -= bytes.size();
+          if (entry.getKind() != Entry.KIND_COMMIT
+              || !isWriter(entry.getAuthor())
+              || parents.size() > 1
+              || !parents.equals(entry.getParents())
+              || (remainingBytes < 0 && !fromHost)) {
+            return null;
+          }
+          tips.put(chain, List.of(entry.getId()));
+        }
+      }
+      EntryValidator.verifySignatures(entries, ancestry, fromHost, scheduler);
+      return entries;
+    } catch (RefusedInputException e) {
+      return null;
+    }
+  }
+
+  /** Appends those of the validated {@code entries} that the log lacks. */
+  void appendCommits(List<Entry> entries) {
+    for (Entry entry : entries) {
+      if (!log.getAncestry().containsEntry(entry.getId())) {
+        log.appendEntry(entry, /* staged= */ false);
+      }
+    }
+  }
+
+  /** Returns whether any device may receive {@code item} in a batch. */
+  boolean isSendable(LogItem item) {
+    return item instanceof EntryItem entry
+        && !entry.isStaged()
+        && entry.getPartBytes() == 0
+        && !SnapshotRequirement.excludesEntry(
+            record.getRequirement(),
+            log.getAncestry().getLastId(entry.getBranch()).chain(),
+            entry.getSequence());
+  }
+
+  private boolean matchesLog() {
+    return log.getAncestry().hasOnlyCommitsAfter(record.getPrefix().getPosition())
+        && log.hasPrefix(record.getPrefix());
+  }
+}

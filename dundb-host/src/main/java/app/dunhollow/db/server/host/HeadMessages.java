@@ -1,0 +1,66 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.replication.channel.SessionHandover;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The messages that a {@link HeadSession} understands completely. Each test clears the known
+ * fields, so that any other field, also one of a later release, leaves the message to the engine.
+ */
+final class HeadMessages {
+  private HeadMessages() {}
+
+  /** Returns null if {@code bytes} is malformed. */
+  static @Nullable SyncMessage parseMessage(ByteString bytes) {
+    try {
+      return SyncMessage.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+  }
+
+  static boolean isOrdinaryOpening(SyncMessage message) {
+    SessionState state = message.getState();
+    return SessionHandover.isOrdinaryRoute(state.getRoute())
+        && state.getSummary().hasCursor()
+        && isEmpty(clearSideFields(message).clearState().clearFeatures())
+        && isEmpty(state.toBuilder().clearRoute().clearSummary())
+        && isEmpty(
+            state.getSummary().toBuilder()
+                .clearCursor()
+                .clearTips()
+                .clearComplete()
+                .clearSnapshotWeight()
+                .clearLogEnd()
+                .clearMeanEntryBytes());
+  }
+
+  /** Also accepts a message without a kind, which has an exchange number or the time. */
+  static boolean isOrdinaryBatch(SyncMessage message) {
+    return isEmpty(clearSideFields(message).clearBatch())
+        && isEmpty(
+            message.getBatch().toBuilder()
+                .clearEntries()
+                .clearAssumed()
+                .clearPosition()
+                .clearMore()
+                .clearConfirmationRequested()
+                .clearStoredPosition()
+                .clearExchangeNumber()
+                .clearExchangeAgeSeconds()
+                .clearCannotBuildSnapshot());
+  }
+
+  private static SyncMessage.Builder clearSideFields(SyncMessage message) {
+    return message.toBuilder().clearWallMillis().clearExchangeNumber();
+  }
+
+  private static boolean isEmpty(MessageLite.Builder remainder) {
+    return remainder.build().getSerializedSize() == 0;
+  }
+}

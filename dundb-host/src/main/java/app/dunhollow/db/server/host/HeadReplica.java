@@ -1,0 +1,360 @@
+package app.dunhollow.db.server.host;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.HostEpoch;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.channel.SessionHandover;
+import app.dunhollow.db.replication.engine.GroupHandover;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.progress.PeerCursors;
+import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.topology.HostTopology;
+import app.dunhollow.db.server.proto.Append;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves a group from its head record while its engine is unloaded: ordinary reconnects, idle
+ * sessions, and ordinary commits from devices and hosts. A method that returns false leaves its
+ * event to the engine. As there, events only change state, and {@link #finishPass} sends what is
+ * due after the commit. Confined to the group's executor. See docs/hosts.md.
+ */
+final class HeadReplica {
+  private final Machine machine;
+  private final GroupId groupId;
+  private final GroupStore groupStore;
+  private final HostPolicy policy;
+  private final GroupForwarder forwarder;
+
+  /** Other threads iterate over it. */
+  private final List<HeadSession> sessions = new CopyOnWriteArrayList<>();
+
+  /** Each waits for the next commit. */
+  private final List<Consumer<Boolean>> reportCallbacks = new ArrayList<>(0);
+
+  /** Both are null while the group is idle, so that it then keeps only its sessions. */
+  private @Nullable RecordStore store;
+
+  private @Nullable GroupHead head;
+
+  /** The epoch in which the sessions began, and the version of the head record's host list. */
+  private @Nullable HostEpoch epoch;
+
+  private long listVersion;
+
+  /** The end of the log at the latest pass. */
+  private long passedLogEnd;
+
+  private boolean forwardingDue;
+  private boolean snapshotDue;
+
+  HeadReplica(
+      Machine machine,
+      GroupId groupId,
+      GroupStore groupStore,
+      HostPolicy policy,
+      GroupForwarder forwarder) {
+    this.machine = machine;
+    this.groupId = groupId;
+    this.groupStore = groupStore;
+    this.policy = policy;
+    this.forwarder = forwarder;
+  }
+
+  /** Any thread. */
+  List<HeadSession> getSessions() {
+    return sessions;
+  }
+
+  /** Returns null unless the log is loaded. Includes the entries that are about to be committed. */
+  @Nullable ByteString findDigest() {
+    return head == null ? null : head.computeDigest();
+  }
+
+  /**
+   * Continues where the engine has stopped, after {@link #canContinue}. {@code findStream} knows
+   * each of its sessions.
+   */
+  void takeOver(GroupHandover handover, Function<PeerStream, GroupStream> findStream) {
+    store = handover.store();
+    GroupHead newHead = setHead(new GroupHead(groupId, handover.head(), handover.log()));
+    for (SessionHandover session : handover.sessions()) {
+      forwardingDue |=
+          addSession(findStream.apply(session.stream()), session, newHead).awaitsMajority();
+    }
+  }
+
+  /** Returns whether the group's other hosts let this one serve devices without sessions. */
+  boolean isFleetInSync() {
+    List<Endpoint> otherHosts = listOtherHosts();
+    return forwarder.canReachHosts(otherHosts)
+        && policy.isSynchronized(groupId, otherHosts)
+        && policy.findClockOffsetMillis() != null;
+  }
+
+  /**
+   * Returns whether the sessions may continue here. Closes them after a pause, as the engine does.
+   */
+  boolean canContinue() {
+    HostEpoch present = policy.getEpoch();
+    if (!present.equals(epoch)) {
+      epoch = present;
+      sessions.forEach(this::closeSession);
+    }
+    return sessions.isEmpty()
+        || (listVersion == policy.getHostList().getVersion() && isFleetInSync());
+  }
+
+  boolean tryAccept(GroupStream stream, OpeningMessage opening) {
+    SyncMessage message = HeadMessages.parseMessage(opening.message());
+    if (opening.version() != OpeningMessage.PROTOCOL_VERSION
+        || message == null
+        || !HeadMessages.isOrdinaryOpening(message)
+        || !canContinue()
+        || !isFleetInSync()
+        || !hasCaughtUp()) {
+      return false;
+    }
+    GroupHead loaded = loadHead();
+    if (loaded == null
+        || loaded.record().getDevicesNeedEngine()
+        || !loaded.isMember(stream.getStream().getPeer())
+        || !loaded.log().hasPrefix(message.getState().getSummary().getCursor())) {
+      return false;
+    }
+    addSession(stream, stream.createHandover(message, null, /* answered= */ false), loaded);
+    return true;
+  }
+
+  boolean tryHandle(HeadSession session, ByteString bytes) {
+    SyncMessage message = HeadMessages.parseMessage(bytes);
+    if (message == null || !canContinue() || session.getStream().getSession() != session) {
+      return false;
+    }
+    if (!HeadSession.needsHead(message)) {
+      return session.tryHandle(message, null);
+    }
+    GroupHead loaded = loadHead();
+    if (loaded == null) {
+      return false;
+    }
+    long previousEnd = loaded.log().getEnd();
+    try {
+      return session.tryHandle(message, loaded);
+    } catch (CorruptRecordException e) {
+      return false;
+    } finally {
+      forwardingDue |=
+          loaded.log().getEnd() > previousEnd || message.getBatch().getConfirmationRequested();
+    }
+  }
+
+  /** Returns false without calling {@code callback}, which gets whether the prefix is on disk. */
+  boolean tryAppendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
+    GroupHead loaded = canContinue() ? loadHead() : null;
+    if (loaded == null || !policy.getHostList().selectHostIds(groupId).contains(host)) {
+      return false;
+    }
+    try {
+      List<Entry> entries =
+          loaded.validateCommits(
+              append.getEntriesList(), /* fromHost= */ true, machine.environment().scheduler());
+      if (entries == null
+          || !loaded
+              .log()
+              .getAncestry()
+              .computeFrontierHash(entries)
+              .equals(append.getFrontierHash())) {
+        return false;
+      }
+      loaded.appendCommits(entries);
+    } catch (CorruptRecordException e) {
+      return false;
+    }
+    reportCallbacks.add(callback);
+    return true;
+  }
+
+  void closeSession(HeadSession session) {
+    session.saveCursor(getStore());
+    session.getStream().setSession(null);
+    session.getStream().getStream().close();
+    sessions.remove(session);
+  }
+
+  /** Returns whether nothing may be sent before a commit. */
+  boolean hasUncommittedEntries() {
+    return head != null && !head.log().isDurable();
+  }
+
+  /** Buffers the changed cursors, and returns whether any record awaits {@link #beginCommit}. */
+  boolean saveCursors() {
+    sessions.forEach(session -> session.saveCursor(getStore()));
+    return store != null && store.hasChanges();
+  }
+
+  void beginCommit(Consumer<@Nullable RuntimeException> callback) {
+    saveCursors();
+    if (head == null) {
+      getStore().beginCommit(callback);
+    } else {
+      head.log().beginCommit(callback);
+    }
+  }
+
+  /** Acts on the durable log, and returns false if the engine must take over. */
+  boolean finishPass(HeadObserver observer) {
+    completeReports(true);
+    boolean served = canContinue();
+    if (head != null) {
+      observer.onPass(groupId, head.record());
+      forwardEntries(head.log());
+      long commitBytes = head.log().getCommitBytes();
+      snapshotDue = commitBytes >= head.record().getQuietSnapshotBytes();
+      served &= commitBytes < head.record().getBusySnapshotBytes() || !needsSnapshot();
+    }
+    for (HeadSession session : sessions) {
+      try {
+        served = served && session.trySend(head, policy, observer);
+      } catch (CorruptRecordException e) {
+        served = false;
+      }
+    }
+    return served && !forwarder.hasFailed();
+  }
+
+  /** Returns whether a connected writer should be asked for a snapshot after a pause. */
+  boolean needsSnapshot() {
+    return snapshotDue && sessions.stream().anyMatch(HeadSession::canBuildSnapshot);
+  }
+
+  /** Frees all but the sessions. No change may be buffered, and no report awaited. */
+  void unloadHead() {
+    head = null;
+    store = null;
+  }
+
+  /** Ends every session without closing its stream. Call it directly after {@link #finishPass}. */
+  void handOver(BiConsumer<GroupStream, SessionHandover> engine) {
+    List<HeadSession> handedOver = List.copyOf(sessions);
+    sessions.clear();
+    unloadHead();
+    if (!handedOver.isEmpty() && !hasCaughtUp()) {
+      // A new host list has voided the summaries, but not what they proved about this group.
+      requireNonNull(epoch).markCaughtUp(groupId);
+    }
+    handedOver.forEach(session -> engine.accept(session.getStream(), session.createHandover()));
+  }
+
+  /** Discards all changes, and closes the sessions. */
+  void abort() {
+    completeReports(false);
+    sessions.forEach(this::closeSession);
+    unloadHead();
+    forwardingDue = false;
+  }
+
+  private void forwardEntries(EntryLog log) {
+    if (sessions.isEmpty() && !forwardingDue) {
+      passedLogEnd = log.getEnd();
+      forwarder.discardReports();
+      return;
+    }
+    List<Endpoint> otherHosts = listOtherHosts();
+    if (forwardingDue
+        && !(isFleetInSync() && forwarder.tryForward(log, passedLogEnd, otherHosts))) {
+      forwarder.markFailed();
+    }
+    forwardingDue = false;
+    passedLogEnd = log.getEnd();
+    long[] positions = new long[otherHosts.size() + 1];
+    for (int index = 0; index < otherHosts.size(); index++) {
+      positions[index] = forwarder.getStoredPosition(otherHosts.get(index).id(), log);
+    }
+    positions[otherHosts.size()] = log.getEnd();
+    long majorityPosition = HostTopology.findMajorityPosition(positions);
+    if (listVersion == policy.getHostList().getVersion()) {
+      sessions.forEach(session -> session.recordMajorityPosition(majorityPosition));
+    }
+    forwarder.discardReports();
+  }
+
+  private void completeReports(boolean stored) {
+    while (!reportCallbacks.isEmpty()) {
+      reportCallbacks.remove(0).accept(stored);
+    }
+  }
+
+  private HeadSession addSession(GroupStream stream, SessionHandover handover, GroupHead loaded) {
+    CursorRecord cursor;
+    try {
+      cursor =
+          getStore()
+              .getMessageOrEmpty(
+                  PeerCursors.createCursorKey(handover.stream().getPeer()), CursorRecord.parser());
+    } catch (CorruptRecordException e) {
+      cursor = CursorRecord.getDefaultInstance();
+    }
+    HeadSession session = new HeadSession(stream, machine, handover, cursor, loaded);
+    stream.setSession(session);
+    sessions.add(session);
+    return session;
+  }
+
+  private @Nullable GroupHead loadHead() {
+    GroupHead loaded = head;
+    if (loaded == null) {
+      loaded = GroupHead.load(groupId, getStore(), groupStore);
+      if (loaded != null) {
+        setHead(loaded);
+      }
+    }
+    return listVersion == policy.getHostList().getVersion() ? loaded : null;
+  }
+
+  private GroupHead setHead(GroupHead newHead) {
+    head = newHead;
+    listVersion = newHead.record().getListVersion();
+    passedLogEnd = newHead.log().getEnd();
+    return newHead;
+  }
+
+  private RecordStore getStore() {
+    if (store == null) {
+      store = new RecordStore(groupStore);
+    }
+    return store;
+  }
+
+  /** Applies the rule of {@code HostCatchUp} for a group that needs no session to catch up. */
+  private boolean hasCaughtUp() {
+    HostEpoch present = policy.getEpoch();
+    return present.hasCaughtUp(groupId)
+        || listOtherHosts().stream()
+            .allMatch(host -> present.isCoveredBySummaries(groupId, host.id()));
+  }
+
+  private List<Endpoint> listOtherHosts() {
+    List<Endpoint> hosts = new ArrayList<>(policy.getHostList().selectHosts(groupId));
+    hosts.removeIf(host -> host.id().equals(machine.identity().getId()));
+    return hosts;
+  }
+}

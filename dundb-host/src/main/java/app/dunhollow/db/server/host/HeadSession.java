@@ -1,0 +1,362 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.channel.ClockReport;
+import app.dunhollow.db.replication.channel.ExchangeReplies;
+import app.dunhollow.db.replication.channel.SessionHandover;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.progress.DeviceSightings;
+import app.dunhollow.db.replication.progress.PeerCursors;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.EntryReference;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.HostQuota;
+import app.dunhollow.db.replication.session.LogSummaries;
+import app.dunhollow.db.replication.store.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ordinary session of one device, without the engine. Between two events it needs neither the
+ * head record nor the log. A method that returns false has changed nothing that the engine would
+ * misread, and leaves the event to it. Confined to the group's executor.
+ */
+final class HeadSession {
+  /** A larger backlog needs the engine's flow control. */
+  private static final int MAX_BATCH_BYTES = 32 * 1024;
+
+  private static final int MAX_AWAITED_BATCH_COUNT = 1_024;
+
+  /** The device's log up to {@code peerPosition} is within this host's up to {@code localEnd}. */
+  private record AwaitedBatch(long peerPosition, long localEnd) {}
+
+  private final GroupStream stream;
+  private final Machine machine;
+  private final Route route;
+  private final FeatureSet features;
+  private final boolean writer;
+  private final ExchangeReplies exchanges;
+  private final ClockReport clockReport = new ClockReport();
+  private final List<AwaitedBatch> awaitedBatches = new ArrayList<>(0);
+
+  /** Null once it is answered. */
+  private @Nullable SyncMessage opening;
+
+  /** The device holds, or will receive, this prefix of the log. */
+  private LogPosition sentPrefix;
+
+  /** What the device has named or sent after {@link #sentPrefix}. */
+  private @Nullable Coverage coverage;
+
+  /** The device's latest batch, without its entries. */
+  private @Nullable Batch lastBatch;
+
+  private CursorRecord cursor;
+  private boolean cursorChanged;
+  private long replicatedPosition;
+  private boolean batchOwed;
+
+  /** Whether the device lacks a position that is not worth a batch of its own at once. */
+  private boolean positionOwed;
+
+  /** The position of the device's log that it knows to be confirmed. */
+  private long confirmedPosition;
+
+  /** Takes over a session of a member, whose {@code handover} has a cursor in the log. */
+  HeadSession(
+      GroupStream stream,
+      Machine machine,
+      SessionHandover handover,
+      CursorRecord cursor,
+      GroupHead head) {
+    this.stream = stream;
+    this.machine = machine;
+    this.cursor = cursor;
+    SyncMessage message = handover.opening();
+    LogSummary summary = message.getState().getSummary();
+    route = message.getState().getRoute();
+    features = new FeatureSet(message.getFeatures());
+    writer = head.isWriter(getPeer());
+    sentPrefix = summary.getCursor();
+    exchanges = new ExchangeReplies(machine.environment().clock());
+    handleSideFields(message);
+    opening = handover.answered() ? null : message;
+    // Without tips, the device has a confirmation of its whole log.
+    confirmedPosition =
+        summary.getTipsCount() == 0 && !summary.getComplete()
+            ? summary.getLogEnd().getPosition()
+            : 0;
+    Batch batch = handover.batch();
+    if (batch != null) {
+      exchanges.addReply(Batch.newBuilder());
+      recordBatch(batch, head.log().getEnd());
+    }
+  }
+
+  MachineId getPeer() {
+    return stream.getStream().getPeer();
+  }
+
+  GroupStream getStream() {
+    return stream;
+  }
+
+  /** Returns whether the device waits until a majority of the hosts has stored its entries. */
+  boolean awaitsMajority() {
+    return !awaitedBatches.isEmpty();
+  }
+
+  /** Returns whether the engine would ask this device for a snapshot. */
+  boolean canBuildSnapshot() {
+    return writer
+        && lastBatch != null
+        && !lastBatch.getMore()
+        && !lastBatch.getCannotBuildSnapshot();
+  }
+
+  /** Returns whether {@link #tryHandle} needs a head for {@code message}. */
+  static boolean needsHead(SyncMessage message) {
+    Batch batch = message.getBatch();
+    return batch.getEntriesCount() + batch.getAssumedCount() > 0
+        || batch.getConfirmationRequested();
+  }
+
+  boolean tryHandle(SyncMessage message, @Nullable GroupHead head) {
+    Batch batch = message.getBatch();
+    if (opening != null
+        || !HeadMessages.isOrdinaryBatch(message)
+        || Long.compareUnsigned(batch.getStoredPosition(), sentPrefix.getPosition()) > 0
+        || awaitedBatches.size() == MAX_AWAITED_BATCH_COUNT
+        || (head != null && !tryAppend(batch, head))) {
+      return false;
+    }
+    handleSideFields(message);
+    if (message.hasBatch()) {
+      recordBatch(batch, head == null ? 0 : head.log().getEnd());
+    }
+    return true;
+  }
+
+  /** Releases the batches that a majority holds, which has this log up to {@code position}. */
+  void recordMajorityPosition(long position) {
+    while (!awaitedBatches.isEmpty() && awaitedBatches.get(0).localEnd() <= position) {
+      replicatedPosition = awaitedBatches.remove(0).peerPosition();
+      batchOwed = true;
+    }
+  }
+
+  /** Sends what is due. The log must be durable; without {@code head}, it has not changed. */
+  boolean trySend(@Nullable GroupHead head, HostPolicy policy, HeadObserver observer) {
+    Batch.Builder batch = Batch.newBuilder();
+    if (head != null) {
+      SyncMessage request = opening;
+      if ((request != null && !tryApplyTips(request.getState().getSummary(), head))
+          || !tryAddEntries(batch, head)) {
+        return false;
+      }
+      if (request != null) {
+        CursorRecord previousCursor = cursor;
+        SessionState state = answerOpening(request.getState().getSummary(), head, policy);
+        observer.onAnswer(
+            head.groupId(), getPeer(), previousCursor, request, state, batch.getEntriesList());
+      }
+      positionOwed |= !sentPrefix.equals(head.log().getPrefix());
+      sentPrefix = head.log().getPrefix();
+      coverage = null;
+    }
+    if (batchOwed || batch.getEntriesCount() > 0 || exchanges.isReplyOwed()) {
+      sendBatch(batch);
+    }
+    return true;
+  }
+
+  /** Sends the positions that have waited for another batch. The log must be durable. */
+  void sendPositions() {
+    if (positionOwed && opening == null) {
+      sendBatch(Batch.newBuilder());
+    }
+  }
+
+  void saveCursor(RecordStore store) {
+    if (cursorChanged) {
+      cursorChanged = false;
+      store.putMessage(PeerCursors.createCursorKey(getPeer()), cursor);
+    }
+  }
+
+  SessionHandover createHandover() {
+    return stream.createHandover(
+        opening != null
+            ? opening
+            : SessionHandover.createOpening(
+                route, sentPrefix, confirmedPosition, features, exchanges.getPeerNumber()),
+        lastBatch == null
+            ? null
+            : lastBatch.toBuilder().setConfirmationRequested(awaitsMajority() || batchOwed).build(),
+        opening == null);
+  }
+
+  private void handleSideFields(SyncMessage message) {
+    exchanges.recordRequest(message.getExchangeNumber());
+    if (message.hasWallMillis()) {
+      machine.confirmedClock().recordPeerTime(message.getWallMillis());
+    }
+  }
+
+  private boolean tryAppend(Batch batch, GroupHead head) {
+    List<EntryId> assumedIds = findIds(batch.getAssumedList());
+    List<Entry> entries =
+        assumedIds != null && head.log().getAncestry().containsAll(assumedIds)
+            ? head.validateCommits(
+                batch.getEntriesList(), /* fromHost= */ false, machine.environment().scheduler())
+            : null;
+    if (entries == null) {
+      return false;
+    }
+    head.appendCommits(entries);
+    entries.forEach(entry -> getCoverage(head).addEntry(entry.getId()));
+    return true;
+  }
+
+  /**
+   * A requested confirmation waits for the majority's, which follows within milliseconds, so that
+   * one batch carries both.
+   */
+  private void recordBatch(Batch batch, long logEnd) {
+    lastBatch = batch.toBuilder().clearEntries().clearAssumed().build();
+    CursorRecord advanced = PeerCursors.advanceCursor(cursor, batch);
+    if (features.getAllowedLevel() < FeatureSet.LATEST_LEVEL) {
+      advanced = DeviceSightings.addSighting(advanced, machine.confirmedClock(), 0);
+    }
+    cursorChanged |= !advanced.equals(cursor);
+    cursor = advanced;
+    positionOwed |= batch.getPosition().getPosition() != confirmedPosition;
+    if (batch.getConfirmationRequested()) {
+      awaitedBatches.add(new AwaitedBatch(batch.getPosition().getPosition(), logEnd));
+    }
+  }
+
+  /** An unknown tip must continue a chain that the device's cursor covers, or it may be a fork. */
+  private boolean tryApplyTips(LogSummary summary, GroupHead head) {
+    List<EntryId> tips = findIds(summary.getTipsList());
+    Ancestry ancestry = head.log().getAncestry();
+    return tips != null
+        && tips.stream()
+            .allMatch(
+                tip ->
+                    getCoverage(head).addEntry(tip)
+                        || (ancestry.getLastPosition(tip.chain()) <= sentPrefix.getPosition()
+                            && ancestry.getTips(tip.chain()).stream()
+                                .allMatch(own -> own.sequence() < tip.sequence())));
+  }
+
+  private boolean tryAddEntries(Batch.Builder batch, GroupHead head) {
+    EntryLog log = head.log();
+    long position =
+        coverage == null
+            ? sentPrefix.getPosition()
+            : coverage.extendPrefix(sentPrefix.getPosition(), log.getEnd());
+    if (position == log.getEnd()) {
+      return true;
+    }
+    for (LogItem item : log.readItems(position + 1, MAX_BATCH_BYTES)) {
+      if (coverage == null || !coverage.containsItem(item)) {
+        if (!head.isSendable(item)) {
+          return false;
+        }
+        batch.addEntries(((EntryItem) item).getEntry());
+      }
+      position++;
+    }
+    return position == log.getEnd() && stream.getStream().isWritable();
+  }
+
+  private SessionState answerOpening(LogSummary summary, GroupHead head, HostPolicy policy) {
+    EntryLog log = head.log();
+    boolean equal = LogSummaries.matchesTips(summary, log.getAncestry());
+    if (equal) {
+      cursor =
+          PeerCursors.advanceCursor(
+              cursor,
+              Batch.newBuilder()
+                  .setPosition(summary.getLogEnd())
+                  .setStoredPosition(log.getEnd())
+                  .build());
+    }
+    boolean complete = !equal && LogSummaries.needsCompleteAnswer(summary, log);
+    SessionState.Builder state =
+        SessionState.newBuilder()
+            .setRoute(Route.getDefaultInstance())
+            .setSummary(
+                LogSummaries.describeTips(log, cursor, complete)
+                    .setSnapshotWeight(head.record().getSnapshotWeight()));
+    Long offsetMillis = policy.findClockOffsetMillis();
+    if (offsetMillis == null || offsetMillis != 0) {
+      state.setFleetMillis(
+          offsetMillis == null ? 0 : machine.environment().clock().getWallMillis() + offsetMillis);
+    }
+    Long remainingBytes = HostQuota.findAnnouncedBytes(head.getRemainingQuotaBytes());
+    if (remainingBytes != null) {
+      state.setRemainingQuotaBytes(remainingBytes);
+    }
+    stream.getStream().markAuthorized();
+    sendMessage(SyncMessage.newBuilder().setState(state).setFeatures(machine.features().bits()));
+    opening = null;
+    batchOwed = true;
+    return state.build();
+  }
+
+  private void sendBatch(Batch.Builder batch) {
+    long storedPosition = lastBatch == null ? 0 : lastBatch.getPosition().getPosition();
+    batch
+        .setPosition(sentPrefix)
+        .setStoredPosition(storedPosition)
+        .setReplicatedPosition(replicatedPosition);
+    exchanges.addReply(batch);
+    sendMessage(SyncMessage.newBuilder().setBatch(batch));
+    confirmedPosition = Math.max(confirmedPosition, storedPosition);
+    batchOwed = false;
+    positionOwed = false;
+  }
+
+  private void sendMessage(SyncMessage.Builder message) {
+    Clock clock = machine.environment().clock();
+    if (clockReport.isDue(clock)) {
+      clockReport.addWallTime(message, clock);
+    }
+    stream.getStream().sendMessage(message.build().toByteString());
+  }
+
+  private Coverage getCoverage(GroupHead head) {
+    if (coverage == null) {
+      coverage = new Coverage(head.log().getAncestry());
+    }
+    return coverage;
+  }
+
+  /** Returns null if a reference is malformed. */
+  private static @Nullable List<EntryId> findIds(List<EntryReference> references) {
+    try {
+      return EntryId.fromMessages(references);
+    } catch (RefusedInputException e) {
+      return null;
+    }
+  }
+}

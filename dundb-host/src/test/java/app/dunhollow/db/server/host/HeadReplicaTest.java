@@ -1,0 +1,169 @@
+package app.dunhollow.db.server.host;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.JoinState;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HeadReplicaTest {
+  private static final ByteString HEAD_KEY = RecordType.HEAD.createKey();
+  private static final long QUOTA_BYTES = 200_000;
+
+  private final VirtualFleet fleet = new VirtualFleet(3);
+  private final VirtualDevice founder =
+      VirtualDevice.found(
+          fleet,
+          FleetCredential.create(fleet.operator, fleet.hostList, QUOTA_BYTES, fleet.random),
+          "first");
+  private final VirtualDevice member = founder.startJoiner().awaitWritable();
+
+  @BeforeEach
+  void waitUntilIdle() {
+    fleet.scheduler.advanceTime(20_000);
+  }
+
+  @Test
+  void commitsFanOutAndReconnectsLoadNoEngine() {
+    double loadCount = countEngineLoads();
+
+    founder.writeText("second");
+    founder.awaitReplicated();
+    fleet.waitUntil(() -> member.texts.contains("second"));
+    member.stop();
+    founder.writeText("third");
+    fleet.scheduler.advanceTime(20_000);
+    member.start();
+    member.writeText("fourth");
+    member.awaitReplicated();
+    long exchangeNumber = member.replica.requestExchange();
+    fleet.waitUntil(() -> member.replica.getStatus().isCaughtUpSince(exchangeNumber));
+    fleet.awaitSettled(List.of(founder));
+
+    assertThat(member.texts).containsExactlyInAnyOrder("first", "second", "third", "fourth");
+    assertThat(founder.texts).isEqualTo(member.texts);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
+  void sessionContinuesInTheEngineAndBackWithoutAReconnect() {
+    double reconnectCount = countReconnects();
+
+    VirtualDevice joiner = founder.startJoiner().awaitWritable();
+    member.writeText("second");
+    fleet.scheduler.advanceTime(20_000);
+    double loadCount = countEngineLoads();
+    joiner.writeText("third");
+    fleet.waitUntil(() -> founder.texts.size() == 3 && member.texts.size() == 3);
+
+    assertThat(joiner.texts).isEqualTo(founder.texts);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+    assertThat(countReconnects()).isEqualTo(reconnectCount);
+  }
+
+  @Test
+  void removalEndsTheSessionOfAnIdleDevice() {
+    founder.removeDevice(member);
+    founder.awaitReplicated();
+    fleet.scheduler.advanceTime(20_000);
+    founder.writeText("second");
+    founder.awaitReplicated();
+
+    assertThat(member.replica.getStatus().state()).isEqualTo(JoinState.REMOVED);
+    assertThat(member.texts).doesNotContain("second");
+  }
+
+  /** Commit 42a1f311 appends a removal, and leaves the head record as it was. */
+  @Test
+  void headRecordFromBeforeARemovalAdmitsNoCommitOfTheRemovedDevice() {
+    Map<VirtualHost, ByteString> heads = new HashMap<>();
+    fleet.hosts.forEach(host -> heads.put(host, getStore(host).get(HEAD_KEY)));
+    member.stop();
+    founder.removeDevice(member);
+    fleet.scheduler.advanceTime(20_000);
+    founder.stop();
+    fleet.scheduler.advanceTime(20_000);
+    heads.forEach(this::putHead);
+    ByteString digest = fleet.hosts.get(0).storage.findDigest(founder.groupId);
+
+    member.start();
+    member.writeText("after the removal");
+    fleet.waitUntil(() -> member.replica.getStatus().state() == JoinState.REMOVED);
+    fleet.scheduler.advanceTime(20_000);
+
+    assertThat(fleet.hosts.get(0).storage.findDigest(founder.groupId)).isEqualTo(digest);
+  }
+
+  @Test
+  void corruptHeadRecordIsReplaced() {
+    fleet.hosts.forEach(host -> putHead(host, ByteString.copyFromUtf8("corrupt")));
+
+    founder.writeText("second");
+    fleet.waitUntil(() -> member.texts.contains("second"));
+    fleet.scheduler.advanceTime(20_000);
+
+    assertThat(fleet.hosts)
+        .allMatch(host -> RecordStore.hasValidChecksum(HEAD_KEY, getStore(host).get(HEAD_KEY)));
+  }
+
+  @Test
+  void commitsAfterTheHeadRecordCauseASnapshot() {
+    ByteString digest = fleet.hosts.get(0).storage.findDigest(founder.groupId);
+
+    founder.writeText("x".repeat(20_000));
+    fleet.scheduler.advanceTime(5_000);
+    fleet.awaitSettled(List.of(founder));
+
+    // Only a snapshot adds its weight to the digest.
+    assertThat(fleet.hosts.get(0).storage.findDigest(founder.groupId).size())
+        .isGreaterThan(digest.size());
+  }
+
+  @Test
+  void commitsAfterTheHeadRecordEndAtTheQuota() {
+    for (int index = 0; index < 12; index++) {
+      founder.writeText(index + "x".repeat(20_000));
+      fleet.scheduler.advanceTime(80_000);
+    }
+
+    assertThat(founder.replica.getStatus().lastError().code()).isEqualTo("QUOTA_EXCEEDED");
+    assertThat(new EntryLog(new RecordStore(getStore(fleet.hosts.get(0)))).getCommitBytes())
+        .isBetween(QUOTA_BYTES - 25_000, QUOTA_BYTES);
+  }
+
+  private GroupStore getStore(VirtualHost host) {
+    return host.storage.getStore(founder.groupId);
+  }
+
+  private void putHead(VirtualHost host, ByteString stored) {
+    SortedMap<ByteString, ByteString> changes = new TreeMap<>(Bytes.ORDER);
+    changes.put(HEAD_KEY, requireNonNull(stored));
+    getStore(host).commit(changes);
+  }
+
+  private double countEngineLoads() {
+    return fleet.hosts.stream()
+        .mapToDouble(host -> host.meters.get("dundb.engine.loads").functionCounter().count())
+        .sum();
+  }
+
+  private double countReconnects() {
+    return fleet.hosts.stream()
+        .mapToDouble(host -> host.meters.get("dundb.reconnect.latency").timer().count())
+        .sum();
+  }
+}

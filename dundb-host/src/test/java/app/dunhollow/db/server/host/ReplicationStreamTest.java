@@ -1,0 +1,152 @@
+package app.dunhollow.db.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
+import app.dunhollow.db.server.proto.Append;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReplicationStreamTest {
+  private final VirtualFleet fleet = new VirtualFleet(4);
+  private final VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
+  private final List<VirtualHost> owners = fleet.listOwners(founder.groupId);
+
+  @BeforeEach
+  void waitUntilIdle() {
+    fleet.scheduler.advanceTime(20_000);
+  }
+
+  @Test
+  void commitAndAdmissionReachEveryOwnerWithoutASession() {
+    double storedCount = countAppends("stored");
+    double failedCount = countAppends("session");
+
+    founder.writeText("second");
+    founder.awaitReplicated();
+    founder.startJoiner().awaitWritable();
+    fleet.awaitSettled(List.of(founder));
+    fleet.scheduler.advanceTime(5_000);
+
+    assertThat(countAppends("stored")).isEqualTo(storedCount + 4);
+    assertThat(countAppends("session")).isEqualTo(failedCount);
+  }
+
+  @Test
+  void copyCountsOnlyAfterItsFsync() {
+    owners.subList(1, 3).forEach(host -> host.setWriterPaused(true));
+    founder.writeText("second");
+    fleet.scheduler.advanceTime(3 * ReplicationSender.REPORT_TIMEOUT_MILLIS);
+    assertThat(founder.replica.getStatus().replicated()).isFalse();
+
+    owners.get(2).setWriterPaused(false);
+
+    founder.awaitReplicated();
+  }
+
+  @Test
+  void ownerThatMissedACommitGetsItInASessionAndThenUsesTheStreamAgain() {
+    owners.get(2).storage.full = true;
+    founder.writeText("second");
+    founder.awaitReplicated();
+    fleet.scheduler.advanceTime(500);
+    owners.get(2).storage.full = false;
+    founder.writeText("third");
+    fleet.awaitSettled(List.of(founder));
+    assertThat(countAppends("session")).isPositive();
+    fleet.scheduler.advanceTime(20_000);
+    double storedCount = countAppends("stored");
+
+    founder.writeText("fourth");
+    fleet.scheduler.advanceTime(1_000);
+
+    assertThat(countAppends("stored")).isEqualTo(storedCount + 2);
+  }
+
+  @Test
+  void ownerOfThePreviousReleaseIsSentNoAppend() {
+    owners.get(1).kill();
+    owners.get(1).features = FeatureSet.NONE;
+    owners.get(1).start();
+    fleet.scheduler.advanceTime(20_000);
+    double appendCount = countAppends("stored") + countAppends("session");
+
+    founder.writeText("second");
+    founder.awaitReplicated();
+    fleet.awaitSettled(List.of(founder));
+
+    assertThat(countAppends("stored") + countAppends("session")).isEqualTo(appendCount);
+  }
+
+  @Test
+  void appendIsStoredOnlyFromAnOwnerWithAValidSignatureAndFrontier() {
+    VirtualHost stranger =
+        fleet.hosts.stream().filter(host -> !owners.contains(host)).findAny().orElseThrow();
+    Entry commit = signCommit(founder.key);
+    ByteString forged =
+        commit
+            .toByteString()
+            .substring(0, commit.toByteString().size() - 1)
+            .concat(ByteString.copyFrom(new byte[] {(byte) 0xFF}));
+    Entry byStranger = signCommit(stranger.key);
+
+    assertThat(sendAppend(stranger, commit, List.of(commit))).isFalse();
+    assertThat(sendAppend(owners.get(0), commit, List.of(commit, byStranger))).isFalse();
+    assertThat(sendAppend(owners.get(0), byStranger, List.of(byStranger))).isFalse();
+    Entry forgedEntry = Entry.parse(founder.groupId, forged);
+    assertThat(sendAppend(owners.get(0), forgedEntry, List.of(forgedEntry))).isFalse();
+    assertThat(readLog().getAncestry().containsEntry(commit.getId())).isFalse();
+
+    assertThat(sendAppend(owners.get(0), commit, List.of(commit))).isTrue();
+    assertThat(readLog().getAncestry().containsEntry(commit.getId())).isTrue();
+  }
+
+  private Entry signCommit(Identity author) {
+    List<EntryId> tips = readLog().getAncestry().getTips(new ChainId(author.getId(), false));
+    ByteString payload = ByteString.copyFromUtf8("payload");
+    return Entry.sign(founder.groupId, author, Entry.KIND_COMMIT, tips, payload, payload);
+  }
+
+  /** Sends {@code entry} to the second owner, with the frontier that {@code additions} give. */
+  private boolean sendAppend(VirtualHost source, Entry entry, List<Entry> additions) {
+    // Each append first meets the head record, not an engine that the previous one has loaded.
+    fleet.scheduler.advanceTime(5_000);
+    Append append =
+        Append.newBuilder()
+            .setGroupId(founder.groupId.bytes())
+            .addEntries(entry.toByteString())
+            .setFrontierHash(readLog().getAncestry().computeFrontierHash(additions))
+            .setPosition(1)
+            .build();
+    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    new ReplicationSender(
+            source.machine, new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL))
+        .sendAppend(owners.get(1).entry.endpoint(), append, stored::complete);
+    fleet.waitUntil(stored::isDone);
+    return stored.join();
+  }
+
+  private EntryLog readLog() {
+    return new EntryLog(new RecordStore(owners.get(1).storage.getStore(founder.groupId)));
+  }
+
+  private double countAppends(String result) {
+    return owners
+        .get(0)
+        .meters
+        .get("dundb.replication.appends")
+        .tag("result", result)
+        .functionCounter()
+        .count();
+  }
+}

@@ -1,0 +1,57 @@
+package app.dunhollow.db.replication.channel;
+
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.Route;
+import app.dunhollow.db.replication.proto.SessionState;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host's ordinary session with a device, as it passes between the engine and the head record.
+ *
+ * @param opening the message with which the device would open this session now
+ * @param batch the batch with which it would follow, or null if it has sent none
+ * @param answered whether the device has received a state, and so expects no handshake
+ * @param confirmed see {@code StreamListener.onConfirmed}
+ * @param stalled see {@code StreamListener.onStallChanged}
+ */
+public record SessionHandover(
+    PeerStream stream,
+    SyncMessage opening,
+    @Nullable Batch batch,
+    boolean answered,
+    boolean confirmed,
+    boolean stalled) {
+
+  /**
+   * Returns the opening message of a device that holds {@code sentPrefix} of this host's log, and
+   * whose own log this host has confirmed up to {@code confirmedPosition}.
+   */
+  public static SyncMessage createOpening(
+      Route route,
+      LogPosition sentPrefix,
+      long confirmedPosition,
+      FeatureSet features,
+      long exchangeNumber) {
+    return SyncMessage.newBuilder()
+        .setState(
+            SessionState.newBuilder()
+                .setRoute(route)
+                .setSummary(
+                    LogSummary.newBuilder()
+                        .setCursor(sentPrefix)
+                        .setLogEnd(LogPosition.newBuilder().setPosition(confirmedPosition))))
+        .setFeatures(features.bits())
+        .setExchangeNumber(exchangeNumber)
+        .build();
+  }
+
+  /** Returns whether a device with {@code route} needs nothing from its host but the log. */
+  public static boolean isOrdinaryRoute(Route route) {
+    return route.getNeeded() && route.getActive() && !route.getNeedsConnectedPeers();
+  }
+}
