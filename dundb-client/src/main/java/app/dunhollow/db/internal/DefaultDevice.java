@@ -20,10 +20,7 @@ import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.internal.startup.Preloader;
 import app.dunhollow.db.internal.transfer.DatabaseImporter;
-import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.engine.Replica;
-import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.RecoveryKey;
 import app.dunhollow.db.replication.membership.Founding;
@@ -35,7 +32,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link Device}: owns the directory, the threads, the network and the groups. */
@@ -94,9 +90,11 @@ public final class DefaultDevice implements Device {
       registry = new GroupRegistry(machine, keys, files, executors, options.fleet);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);
-      keys.selectListeningKey(listUsedKeys());
-      resources.addResource(() -> keys.selectListeningKey(listUsedKeys()));
-      network.acceptStreams(new ReplicaRouter(registry::findReplica));
+      if (!machine.keys().isEmpty()) {
+        keys.selectListeningKey(listUsedKeys());
+        resources.addResource(() -> keys.selectListeningKey(listUsedKeys()));
+      }
+      network.acceptStreams(registry);
     } catch (RuntimeException e) {
       resources.close();
       throw e;
@@ -163,7 +161,7 @@ public final class DefaultDevice implements Device {
 
   @Override
   public List<String> getUnreadableGroupIds() {
-    return registry.getUnreadableGroupIds();
+    return List.copyOf(registry.getUnreadableGroupIds());
   }
 
   @Override
@@ -175,7 +173,7 @@ public final class DefaultDevice implements Device {
   public void setForeground(boolean foreground) {
     network.setForeground(foreground);
     if (foreground) {
-      registry.getGroups().forEach(group -> group.getEngine().getReplica().requestExchange());
+      registry.requestExchanges();
     }
   }
 
@@ -196,20 +194,13 @@ public final class DefaultDevice implements Device {
             .schedule(
                 Arguments.toMillis(timeout),
                 () -> executors.background().execute(() -> result.complete(false)));
-    boolean allGroupsOpen = registry.getUnreadableGroupIds().isEmpty();
-    CompletableFuture<?>[] waits =
-        registry.getGroups().stream()
-            .map(DefaultGroup::whenSynced)
-            .toArray(CompletableFuture<?>[]::new);
-    var unusedSync =
-        CompletableFuture.allOf(waits)
-            .handle((ignored, failure) -> result.complete(failure == null && allGroupsOpen));
+    // The list of the groups waits for those that are still opening.
+    executors.background().execute(() -> awaitGroupsSynced(result));
     var unusedCleanup =
         result.whenComplete(
             (synced, failure) -> {
               timer.cancel();
               foregroundRequest.cancel();
-              Arrays.asList(waits).forEach(wait -> wait.cancel(false));
             });
     return result;
   }
@@ -217,7 +208,7 @@ public final class DefaultDevice implements Device {
   @Override
   public void notifyNetworkChanged() {
     network.notifyNetworkChanged();
-    listReplicas().forEach(Replica::notifyNetworkChanged);
+    registry.notifyNetworkChanged();
   }
 
   @Override
@@ -233,26 +224,39 @@ public final class DefaultDevice implements Device {
 
   /** Returns the keys under which this device is a member of a group, or is joining one. */
   private Set<MachineId> listUsedKeys() {
-    return listReplicas()
-        .filter(
-            replica ->
-                replica.getStatus().state() != JoinState.REMOVED
-                    && replica.getStatus().state() != JoinState.REJECTED)
-        .map(Replica::getId)
+    return registry.getGroups().stream()
+        .filter(group -> !DefaultGroup.isExcluded(group.getStatus()))
+        .map(group -> group.getHolder().getDeviceId())
         .collect(Collectors.toSet());
   }
 
   private Machine selectNewestUsedKey() {
     return machine.keys().stream()
         .map(key -> key.getIdentity().getId())
-        .filter(id -> listReplicas().anyMatch(replica -> replica.getId().equals(id)))
+        .filter(
+            id ->
+                registry.getGroups().stream()
+                    .anyMatch(group -> group.getHolder().getDeviceId().equals(id)))
         .reduce((older, newer) -> newer)
         .map(machine::selectKey)
         .orElseGet(machine::selectFoundingKey);
   }
 
-  private Stream<Replica> listReplicas() {
-    return registry.getGroups().stream().map(group -> group.getEngine().getReplica());
+  /** Completes {@code result}, and ends the waits when it completes in another way. */
+  private void awaitGroupsSynced(CompletableFuture<Boolean> result) {
+    boolean allGroupsOpen = registry.getUnreadableGroupIds().isEmpty();
+    CompletableFuture<?>[] waits =
+        registry.getGroups().stream()
+            .map(DefaultGroup::whenSynced)
+            .toArray(CompletableFuture<?>[]::new);
+    var unusedSync =
+        CompletableFuture.allOf(waits)
+            .handle(
+                (ignored, failure) ->
+                    result.complete(failure == null && allGroupsOpen && !registry.isClosed()));
+    var unusedCleanup =
+        result.whenComplete(
+            (synced, failure) -> Arrays.asList(waits).forEach(wait -> wait.cancel(false)));
   }
 
   private Founding createFounding(@Nullable MachineId recoveryKey) {

@@ -24,8 +24,10 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.internal.engine.EngineLease;
 import app.dunhollow.db.internal.engine.EngineListener;
 import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.internal.engine.GroupLock;
 import app.dunhollow.db.internal.engine.GroupReader;
 import app.dunhollow.db.internal.engine.MembershipOperations;
 import app.dunhollow.db.internal.events.CallbackExecutors;
@@ -55,22 +57,18 @@ final class DefaultGroup implements Group {
   private final GroupRegistry registry;
   private final StatusPublisher statusPublisher;
   private final ChangePublisher changePublisher;
-  private final GroupEngine engine;
-  private final GroupReader reader;
-  private final MembershipOperations membership;
+  private final EngineHolder holder;
 
   DefaultGroup(
       GroupRegistry registry,
       CallbackExecutors executors,
-      Function<EngineListener, GroupEngine> createEngine) {
+      Function<EngineListener, EngineHolder> createHolder) {
     this.registry = registry;
     statusPublisher = new StatusPublisher(this::getStatus, executors);
-    changePublisher = new ChangePublisher(executors, () -> getEngine().getReader());
-    engine =
-        createEngine.apply(
+    changePublisher = new ChangePublisher(executors, () -> getHolder().leaseIfOpen());
+    holder =
+        createHolder.apply(
             new EngineListener(statusPublisher::publishStatus, changePublisher::publishChange));
-    reader = engine.getReader();
-    membership = engine.getMembership();
   }
 
   /** Returns whether the device is outside of the group, so that no wait can succeed. */
@@ -80,22 +78,22 @@ final class DefaultGroup implements Group {
 
   @Override
   public String getId() {
-    return engine.getGroupId().toString();
+    return holder.getGroupId().toString();
   }
 
   @Override
   public @Nullable String getName() {
-    return reader.getGroupName();
+    return holder.getName();
   }
 
   @Override
   public GroupStatus getStatus() {
-    return engine.getStatus();
+    return holder.getStatus();
   }
 
   @Override
   public List<Peer> getPeers() {
-    return engine.getPeers();
+    return holder.call(GroupEngine::getPeers);
   }
 
   @Override
@@ -116,7 +114,7 @@ final class DefaultGroup implements Group {
   @Override
   public GroupStatus awaitCaughtUp(Duration timeout) {
     return statusPublisher.awaitStatus(
-        engine.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
+        holder.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
   }
 
   @Override
@@ -144,12 +142,12 @@ final class DefaultGroup implements Group {
 
   @Override
   public CompletableFuture<GroupStatus> whenCaughtUp() {
-    return statusPublisher.whenStatus(engine.requestExchange(), DefaultGroup::endsCaughtUpWait);
+    return statusPublisher.whenStatus(holder.requestExchange(), DefaultGroup::endsCaughtUpWait);
   }
 
   @Override
   public Commit runTransaction(@Nullable String idempotencyKey, Consumer<Transaction> body) {
-    return awaitCommit(engine.runTransaction(idempotencyKey, body));
+    return awaitCommit(engine -> engine.runTransaction(idempotencyKey, body));
   }
 
   @Override
@@ -159,17 +157,7 @@ final class DefaultGroup implements Group {
       CompletableFuture<?> resultsConsumed) {
     MemoryBudget.Reservation memory = MemoryBudget.RESULTS.createReservation();
     try {
-      if (idempotencyKey == null && statements.size() > 1 && reader.hasOnlyQueries(statements)) {
-        List<QueryResult> results = reader.runQueries(statements, memory);
-        return awaitCommit(
-            CompletableFuture.completedFuture(
-                new CommitReceipt(ByteString.EMPTY, 0, false, results)));
-      }
-      return awaitCommit(
-          engine.runBatch(
-              idempotencyKey,
-              statements,
-              transaction -> transaction.executeBatch(statements, memory)));
+      return awaitCommit(engine -> runBatch(engine, idempotencyKey, statements, memory));
     } catch (RuntimeException | Error e) {
       memory.close();
       throw e;
@@ -180,53 +168,65 @@ final class DefaultGroup implements Group {
 
   @Override
   public Commit ensureSchema(List<String> schema) {
-    return awaitCommit(engine.runSetup(transaction -> transaction.ensureSchema(schema)));
+    return awaitCommit(engine -> engine.runSetup(transaction -> transaction.ensureSchema(schema)));
   }
 
   @Override
   public boolean migrate(String name, List<SqlStatement> statements) {
-    return engine.runMigration(name, statements);
+    return holder.call(engine -> engine.runMigration(name, statements));
   }
 
   @Override
   public List<String> getMigrationNames() {
-    return reader.getCatalog().getMigrations().listNames();
+    return callReader(reader -> reader.getCatalog().getMigrations().listNames());
   }
 
   @Override
   public Commit seed(List<SqlStatement> inserts) {
-    return awaitCommit(engine.runSetup(transaction -> inserts.forEach(transaction::seedRows)));
+    return awaitCommit(
+        engine -> engine.runSetup(transaction -> inserts.forEach(transaction::seedRows)));
   }
 
   @Override
   public QueryResult query(String sql, @Nullable Object... parameters) {
-    return reader.runQuery(SqlStatement.of(sql, parameters));
+    return callReader(reader -> reader.runQuery(SqlStatement.of(sql, parameters)));
   }
 
   @Override
   public Cursor openCursor(String sql, @Nullable Object... parameters) {
-    return reader.openCursor(SqlStatement.of(sql, parameters));
+    return callReader(reader -> reader.openCursor(SqlStatement.of(sql, parameters)));
   }
 
   @Override
   public Cursor openCursor(SqlStatement query, CompletableFuture<?> cancellation) {
-    return reader.openCursor(query, cancellation::isDone);
+    return callReader(reader -> reader.openCursor(query, cancellation::isDone));
   }
 
   @Override
   public List<String> getTableNames() {
-    return reader.getTableNames();
+    return callReader(GroupReader::getTableNames);
   }
 
   @Override
   public List<String> getSchema() {
-    return reader.getSchema();
+    return callReader(GroupReader::getSchema);
   }
 
   @Override
   public Subscription watchQuery(
       SqlStatement query, Consumer<QueryResult> listener, Consumer<DunDbException> errorListener) {
-    return changePublisher.addLiveQuery(new LiveQuery(reader, query), listener, errorListener);
+    EngineLease lease = holder.acquireLease();
+    try {
+      LiveQuery liveQuery = new LiveQuery(lease.getEngine().getReader(), query);
+      Subscription subscription = changePublisher.addLiveQuery(liveQuery, listener, errorListener);
+      return () -> {
+        subscription.close();
+        lease.close();
+      };
+    } catch (RuntimeException e) {
+      lease.close();
+      throw e;
+    }
   }
 
   @Override
@@ -236,22 +236,22 @@ final class DefaultGroup implements Group {
 
   @Override
   public List<Conflict> getConflicts() {
-    return reader.getConflicts();
+    return callReader(GroupReader::getConflicts);
   }
 
   @Override
   public void dismissConflict(long conflictId) {
-    engine.dismissConflict(conflictId);
+    holder.run(engine -> engine.dismissConflict(conflictId));
   }
 
   @Override
   public Optional<RowChange> getLastChange(String table, Object... primaryKey) {
-    return reader.getLastChange(table, Arrays.asList(primaryKey));
+    return callReader(reader -> reader.getLastChange(table, Arrays.asList(primaryKey)));
   }
 
   @Override
   public DataSource getDataSource() {
-    return new GroupDataSource(engine);
+    return new GroupDataSource(holder::acquireLease);
   }
 
   @Override
@@ -259,78 +259,93 @@ final class DefaultGroup implements Group {
     if (!endsWritableWait(getStatus())) {
       throw new NotYetSyncedException("Export rejected, not yet synced: groupId=" + getId());
     }
-    reader.readCommitted(state -> DatabaseExporter.exportDatabase(state, sqliteFile));
+    holder.run(
+        engine ->
+            engine
+                .getReader()
+                .readCommitted(state -> DatabaseExporter.exportDatabase(state, sqliteFile)));
   }
 
   @Override
   public IssuedInvitation createInvitation(InvitationOptions options) {
-    statusPublisher.awaitStatus(DefaultGroup::endsCaughtUpWait, membership.getSyncTimeout(options));
-    return membership.createInvitation(options);
+    return callMembership(
+        membership -> {
+          statusPublisher.awaitStatus(
+              DefaultGroup::endsCaughtUpWait, membership.getSyncTimeout(options));
+          return membership.createInvitation(options);
+        });
   }
 
   @Override
   public List<InvitationInfo> getInvitations() {
-    return membership.getInvitations();
+    return callMembership(MembershipOperations::getInvitations);
   }
 
   @Override
   public void revokeInvitation(String invitationId) {
-    membership.editMembership(editor -> editor.createInvitationRevocation(invitationId));
+    runMembership(
+        membership ->
+            membership.editMembership(editor -> editor.createInvitationRevocation(invitationId)));
   }
 
   @Override
   public List<Member> getMembers() {
-    return membership.getMembers();
+    return callMembership(MembershipOperations::getMembers);
   }
 
   @Override
   public void changeRole(String memberId, Role role) {
-    membership.changeRole(memberId, role);
+    runMembership(membership -> membership.changeRole(memberId, role));
   }
 
   @Override
   public void removeMember(String memberId) {
-    membership.editMembership(editor -> editor.createMemberRemoval(memberId));
+    runMembership(
+        membership -> membership.editMembership(editor -> editor.createMemberRemoval(memberId)));
   }
 
   @Override
   public void removeDevice(String deviceId) {
-    membership.removeDevice(() -> parseDeviceId(deviceId));
+    runMembership(membership -> membership.removeDevice(() -> parseDeviceId(deviceId)));
   }
 
   @Override
   public void confirmDevice(String deviceId) {
-    membership.editMembership(editor -> editor.createConfirmation(parseDeviceId(deviceId)));
+    runMembership(
+        membership ->
+            membership.editMembership(
+                editor -> editor.createConfirmation(parseDeviceId(deviceId))));
   }
 
   @Override
   public void rotateKey() {
-    membership.rotateKey();
+    runMembership(MembershipOperations::rotateKey);
   }
 
   @Override
   public void requireFeatureLevel(int level) {
-    membership.requireFeatureLevel(level);
+    runMembership(membership -> membership.requireFeatureLevel(level));
   }
 
   @Override
   public String createRecoveryKey() {
-    return membership.createRecoveryKey(null);
+    return callMembership(membership -> membership.createRecoveryKey(null));
   }
 
   @Override
   public String replaceRecoveryKey(String presentKey) {
-    return membership.createRecoveryKey(Invitation.parse(presentKey));
+    return callMembership(membership -> membership.createRecoveryKey(Invitation.parse(presentKey)));
   }
 
   @Override
   public boolean isRecoveryKeyActive(String recoveryKey) {
-    return membership.isRecoveryKeyActive(Invitation.parse(recoveryKey));
+    return callMembership(
+        membership -> membership.isRecoveryKeyActive(Invitation.parse(recoveryKey)));
   }
 
   @Override
   public void recoverAdmin(String recoveryKey) {
-    membership.recoverAdmin(Invitation.parse(recoveryKey));
+    runMembership(membership -> membership.recoverAdmin(Invitation.parse(recoveryKey)));
   }
 
   @Override
@@ -340,13 +355,15 @@ final class DefaultGroup implements Group {
     if (fleet == null) {
       throw new InvalidRequestException("credential is null, and this device has no fleet");
     }
-    membership.editMembership(
-        editor -> Arguments.parseArgument("fleet", () -> editor.createFleetChange(fleet)));
+    runMembership(
+        membership ->
+            membership.editMembership(
+                editor -> Arguments.parseArgument("fleet", () -> editor.createFleetChange(fleet))));
   }
 
   @Override
   public void leave() {
-    membership.editMembership(MembershipEditor::createLeave);
+    runMembership(membership -> membership.editMembership(MembershipEditor::createLeave));
   }
 
   @Override
@@ -356,7 +373,7 @@ final class DefaultGroup implements Group {
 
   @Override
   public void delete() {
-    membership.editMembership(MembershipEditor::createDeletion);
+    runMembership(membership -> membership.editMembership(MembershipEditor::createDeletion));
   }
 
   @Override
@@ -364,30 +381,61 @@ final class DefaultGroup implements Group {
     return "Group[" + getId() + "]";
   }
 
-  GroupEngine getEngine() {
-    return engine;
+  EngineHolder getHolder() {
+    return holder;
   }
 
   /** Completes when the device has nothing left to send or to receive. */
   CompletableFuture<GroupStatus> whenSynced() {
     return statusPublisher.whenStatus(
-        engine.requestExchange(),
-        status -> endsCaughtUpWait(status) && engine.getReplica().getStatus().delivered());
+        holder.requestExchange(), status -> endsCaughtUpWait(status) && holder.isDelivered());
   }
 
-  void close() {
-    engine.getLock().checkNotOwner();
+  /** See {@link EngineHolder#close}. */
+  void close(boolean staysDormant) {
+    holder.checkNoOpenTransaction();
     changePublisher.close();
     try {
-      engine.close();
+      holder.close(staysDormant);
     } finally {
-      statusPublisher.close(engine.getLock().createClosedException());
+      statusPublisher.close(GroupLock.createClosedException(holder.getGroupId()));
     }
   }
 
-  private Commit awaitCommit(CompletableFuture<CommitReceipt> receipt) {
-    return new DefaultCommit(
-        CommitReceipt.awaitReceipt(receipt), engine.getReplica(), statusPublisher);
+  private static CompletableFuture<CommitReceipt> runBatch(
+      GroupEngine engine,
+      @Nullable String idempotencyKey,
+      List<SqlStatement> statements,
+      MemoryBudget.Reservation memory) {
+    GroupReader reader = engine.getReader();
+    if (idempotencyKey == null && statements.size() > 1 && reader.hasOnlyQueries(statements)) {
+      List<QueryResult> results = reader.runQueries(statements, memory);
+      return CompletableFuture.completedFuture(
+          new CommitReceipt(ByteString.EMPTY, 0, false, results));
+    }
+    return engine.runBatch(
+        idempotencyKey, statements, transaction -> transaction.executeBatch(statements, memory));
+  }
+
+  private Commit awaitCommit(Function<GroupEngine, CompletableFuture<CommitReceipt>> write) {
+    return holder.call(
+        engine ->
+            new DefaultCommit(
+                CommitReceipt.awaitReceipt(write.apply(engine)),
+                engine.getReplica(),
+                statusPublisher));
+  }
+
+  private <T> T callReader(Function<GroupReader, T> action) {
+    return holder.call(engine -> action.apply(engine.getReader()));
+  }
+
+  private <T> T callMembership(Function<MembershipOperations, T> action) {
+    return holder.call(engine -> action.apply(engine.getMembership()));
+  }
+
+  private void runMembership(Consumer<MembershipOperations> action) {
+    holder.run(engine -> action.accept(engine.getMembership()));
   }
 
   private static boolean endsWritableWait(GroupStatus status) {

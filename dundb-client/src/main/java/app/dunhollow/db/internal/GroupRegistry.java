@@ -1,11 +1,11 @@
 package app.dunhollow.db.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.core.runtime.Cancellable;
-import app.dunhollow.db.core.runtime.Clock;
-import app.dunhollow.db.core.runtime.Scheduler;
-import app.dunhollow.db.error.DunDbException;
-import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.StorageException;
@@ -14,49 +14,47 @@ import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.channel.BufferedListener;
 import app.dunhollow.db.replication.channel.EarlyStream;
+import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.join.EarlyJoinRequest;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.store.CorruptRecordException;
-import java.io.IOException;
-import java.sql.SQLException;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Creates, resumes and erases the groups of one device. */
-final class GroupRegistry {
+/** Creates, lists and erases the groups of one device. */
+final class GroupRegistry implements PeerNetwork.StreamAcceptor {
   private static final Logger LOG = LoggerFactory.getLogger(GroupRegistry.class);
-  private static final long REOPEN_DELAY_MILLIS = 1_000;
-
-  /** An open can include a long rebuild, so the delay grows with the duration of the attempt. */
-  private static final int REOPEN_DELAY_FACTOR = 10;
 
   private final Machine machine;
-  private final KeyGenerations keys;
   private final GroupFiles files;
+  private final OpenGroups openGroups;
+  private final EngineHolder.Context context;
   private final CallbackExecutors executors;
   private final @Nullable FleetCredential fleet;
 
-  /** Changed only under this object's lock, which is never held while waiting for a transaction. */
+  /**
+   * Includes the unreadable groups, which do not keep the others from working. Changed only under
+   * this object's lock, which is never held while waiting for a transaction.
+   */
   private final Map<GroupId, DefaultGroup> groups = new ConcurrentHashMap<>();
 
-  /** The groups whose files are unreadable. They do not keep the other groups from working. */
-  private final Map<GroupId, DunDbException> openFailures = new ConcurrentHashMap<>();
-
-  private Cancellable reopenTimer = () -> {};
-  private long reopenDelayMillis = REOPEN_DELAY_MILLIS;
   private boolean closed;
 
   GroupRegistry(
@@ -66,43 +64,23 @@ final class GroupRegistry {
       CallbackExecutors executors,
       @Nullable FleetCredential fleet) {
     this.machine = machine;
-    this.keys = keys;
     this.files = files;
     this.executors = executors;
     this.fleet = fleet;
+    openGroups = new OpenGroups(machine);
+    context = new EngineHolder.Context(machine, keys, files, openGroups);
   }
 
+  /** Returns at once. The dormant groups are then watched, and the others open. */
   synchronized void resumeGroups(List<GroupId> groupIds) {
-    Clock clock = machine.environment().clock();
-    long startMillis = clock.getMonotonicMillis();
+    List<EngineHolder> holders = new ArrayList<>();
     for (GroupId groupId : groupIds) {
-      try {
-        resumeGroup(groupId);
-        openFailures.remove(groupId);
-      } catch (DunDbException e) {
-        String message = "Cannot open " + files.getDatabaseFile(groupId) + ": " + e.getMessage();
-        if (!openFailures.containsKey(groupId)) {
-          LOG.error(message);
-        }
-        openFailures.put(
-            groupId,
-            isFullDisk(e)
-                ? StorageException.forFullDisk(message, e)
-                : StorageException.forFailure(message, e));
-      }
+      DefaultGroup group = createGroup(groupId);
+      groups.put(groupId, group);
+      holders.add(group.getHolder());
     }
-    reopenTimer.cancel();
-    if (!openFailures.isEmpty()) {
-      // A failed read can also look like damage, so each failure is retried, with a backoff.
-      reopenDelayMillis =
-          openFailures.values().stream().anyMatch(GroupRegistry::isTemporary)
-              ? REOPEN_DELAY_MILLIS
-              : 2 * reopenDelayMillis;
-      Scheduler scheduler = machine.environment().scheduler();
-      reopenTimer =
-          scheduler.schedule(
-              reopenDelayMillis + REOPEN_DELAY_FACTOR * (clock.getMonotonicMillis() - startMillis),
-              () -> scheduler.executeInBackground(() -> reopenGroups(openFailures.keySet())));
+    if (!holders.isEmpty()) {
+      openGroups.queueOpen(() -> loadGroups(holders));
     }
   }
 
@@ -137,30 +115,26 @@ final class GroupRegistry {
         return joinNewGroup(invitation);
       }
     }
-    group.getEngine().joinGroup(invitation);
+    group.getHolder().run(engine -> engine.joinGroup(invitation));
     return group;
   }
 
   void forgetGroup(DefaultGroup group, boolean discardUnreplicated) {
-    if (discardUnreplicated) {
-      group.getEngine().announceErasure();
-    } else {
-      group.getEngine().closeIfReplicated();
-    }
-    group.close();
-    GroupId groupId = group.getEngine().getGroupId();
+    EngineHolder holder = group.getHolder();
+    holder.run(discardUnreplicated ? GroupEngine::announceErasure : GroupEngine::closeIfReplicated);
+    group.close(/* staysDormant= */ false);
     synchronized (this) {
       checkOpen();
-      if (groups.remove(groupId, group)) {
-        files.deleteGroup(groupId);
+      if (groups.remove(holder.getGroupId(), group)) {
+        files.deleteGroup(holder.getGroupId());
       }
     }
   }
 
   List<String> getUnreadableGroupIds() {
-    Set<String> groupIds = new TreeSet<>();
-    openFailures.keySet().forEach(groupId -> groupIds.add(groupId.toString()));
-    return List.copyOf(groupIds);
+    return listGroups(/* unreadable= */ true).stream()
+        .map(DefaultGroup::getId)
+        .collect(Collectors.toList());
   }
 
   synchronized void forgetUnreadableGroup(String groupId) {
@@ -168,30 +142,57 @@ final class GroupRegistry {
     if (!getUnreadableGroupIds().contains(groupId)) {
       throw new NotFoundException("groupId is not the id of an unreadable group");
     }
-    files.moveAside(GroupId.parse(groupId), /* importsContent= */ false);
-    openFailures.remove(GroupId.parse(groupId));
+    moveAside(GroupId.parse(groupId), /* importsContent= */ false);
   }
 
+  /** Waits for the groups that are not dormant to open. */
   List<DefaultGroup> getGroups() {
-    List<DefaultGroup> sortedGroups = new ArrayList<>(groups.values());
-    sortedGroups.sort(Comparator.comparing(DefaultGroup::getId));
-    return sortedGroups;
+    return listGroups(/* unreadable= */ false);
   }
 
+  /** Opens the group unless it is dormant, and throws if it is unreadable. */
   @Nullable DefaultGroup findGroup(GroupId groupId) {
-    if (isTemporary(openFailures.get(groupId))) {
-      reopenGroups(Set.of(groupId));
+    DefaultGroup group = groups.get(groupId);
+    if (group != null) {
+      group.getHolder().ensureAvailable();
     }
-    DunDbException failure = openFailures.get(groupId);
-    if (failure != null) {
-      throw failure;
-    }
-    return groups.get(groupId);
+    return group;
   }
 
-  @Nullable Replica findReplica(GroupId groupId) {
-    DefaultGroup group = groups.get(groupId);
-    return group == null ? null : group.getEngine().getReplica();
+  /** Makes every group ask its peers, or its hosts if it is dormant. */
+  void requestExchanges() {
+    listOpenReplicas().forEach(Replica::requestExchange);
+    openGroups.requestExchange();
+  }
+
+  void notifyNetworkChanged() {
+    listOpenReplicas().forEach(Replica::notifyNetworkChanged);
+    openGroups.requestExchange();
+  }
+
+  /** A stream for a group that is not open waits while that group opens. */
+  @Override
+  public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
+    ReplicaRouter router = new ReplicaRouter(this::findOpenReplica);
+    DefaultGroup group =
+        ReplicaRouter.isGroupStream(openingMessage)
+            ? groups.get(OpeningMessage.parse(openingMessage).groupId())
+            : null;
+    if (group == null
+        || group.getHolder().findEngine() != null
+        || group.getHolder().findFailure() != null) {
+      return router.acceptStream(stream, openingMessage);
+    }
+    BufferedListener listener = new BufferedListener();
+    machine
+        .environment()
+        .scheduler()
+        .executeInBackground(
+            () -> {
+              group.getHolder().openIfPossible();
+              listener.setTarget(router.acceptStream(stream, openingMessage));
+            });
+    return listener;
   }
 
   @Nullable FleetCredential getFleet() {
@@ -200,21 +201,68 @@ final class GroupRegistry {
 
   /** Throws if the calling thread has an open transaction, for which {@link #close} would wait. */
   void checkNoOpenTransaction() {
-    groups.values().forEach(group -> group.getEngine().getLock().checkNotOwner());
+    groups.values().forEach(group -> group.getHolder().checkNoOpenTransaction());
   }
 
   void close() {
     synchronized (this) {
       closed = true;
-      reopenTimer.cancel();
     }
     for (DefaultGroup group : groups.values()) {
       try {
-        group.close();
+        group.close(/* staysDormant= */ groups.size() > OpenGroups.TARGET_COUNT);
       } catch (StorageException e) {
         LOG.warn("Cannot close {}", group, e);
       }
     }
+  }
+
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
+  synchronized void checkOpen() {
+    if (closed) {
+      throw new InvalidRequestException("The device is closed");
+    }
+  }
+
+  /** The groups without a record go first, because they may have writes to deliver. */
+  private void loadGroups(List<EngineHolder> holders) {
+    List<EngineHolder> dormantHolders = new ArrayList<>();
+    for (EngineHolder holder : holders) {
+      if (files.hasDormantRecord(holder.getGroupId())) {
+        dormantHolders.add(holder);
+      } else {
+        openGroups.queueOpen(holder::ensureLoaded);
+      }
+    }
+    dormantHolders.forEach(holder -> openGroups.queueOpen(holder::ensureLoaded));
+  }
+
+  private List<DefaultGroup> listGroups(boolean unreadable) {
+    SortedMap<String, DefaultGroup> groupsById = new TreeMap<>();
+    for (DefaultGroup group : groups.values()) {
+      EngineHolder holder = group.getHolder();
+      holder.ensureLoaded();
+      if (unreadable ? holder.findFailure() != null : holder.isAvailable()) {
+        groupsById.put(group.getId(), group);
+      }
+    }
+    return new ArrayList<>(groupsById.values());
+  }
+
+  private List<Replica> listOpenReplicas() {
+    return groups.keySet().stream()
+        .map(this::findOpenReplica)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toList());
+  }
+
+  private @Nullable Replica findOpenReplica(GroupId groupId) {
+    DefaultGroup group = groups.get(groupId);
+    GroupEngine engine = group == null ? null : group.getHolder().findEngine();
+    return engine == null ? null : engine.getReplica();
   }
 
   /**
@@ -222,52 +270,32 @@ final class GroupRegistry {
    * other failure the file may still yield unreplicated writes, so only the app may give it up.
    */
   private void prepareRejoin(GroupId groupId) {
-    if (openFailures.containsKey(groupId)) {
-      resumeGroups(List.of(groupId));
+    DefaultGroup group = groups.get(groupId);
+    if (group == null) {
+      return;
     }
-    for (Throwable cause = openFailures.get(groupId); cause != null; cause = cause.getCause()) {
+    group.getHolder().openIfPossible();
+    for (Throwable cause = group.getHolder().findFailure();
+        cause != null;
+        cause = cause.getCause()) {
       if ((cause instanceof StorageException failure && failure.isDamage())
           || cause instanceof CorruptRecordException) {
-        files.moveAside(groupId, /* importsContent= */ true);
-        openFailures.remove(groupId);
+        moveAside(groupId, /* importsContent= */ true);
         return;
       }
     }
   }
 
-  /** Retries those of {@code candidates} that are still unreadable. */
-  private synchronized void reopenGroups(Set<GroupId> candidates) {
-    if (!closed) {
-      List<GroupId> groupIds = new ArrayList<>(candidates);
-      groupIds.retainAll(openFailures.keySet());
-      resumeGroups(groupIds);
-    }
-  }
-
-  private static boolean isTemporary(@Nullable RuntimeException failure) {
-    Throwable cause = failure;
-    while (cause instanceof StorageException storageFailure && !storageFailure.isDamage()) {
-      cause = cause.getCause();
-    }
-    return cause instanceof IOException || cause instanceof SQLException || isFullDisk(failure);
-  }
-
-  private static boolean isFullDisk(@Nullable RuntimeException failure) {
-    return failure instanceof DunDbException known && known.getCode() == ErrorCode.STORAGE_FULL;
-  }
-
-  private void resumeGroup(GroupId groupId) {
-    files.recoverDatabase(groupId, machine.environment());
-    DefaultGroup group = openGroup(groupId);
-    try {
-      if (!group.getEngine().resumeGroup()) {
-        throw StorageException.forDamage("The database has no log record", null);
+  private void moveAside(GroupId groupId, boolean importsContent) {
+    DefaultGroup group = requireNonNull(groups.get(groupId));
+    // The lock keeps a retry from opening the file meanwhile.
+    synchronized (group.getHolder()) {
+      if (group.getHolder().findFailure() != null) {
+        files.moveAside(groupId, importsContent);
+        group.close(/* staysDormant= */ false);
+        groups.remove(groupId);
       }
-    } catch (RuntimeException e) {
-      group.close();
-      throw e;
     }
-    groups.put(groupId, group);
   }
 
   private DefaultGroup joinNewGroup(Invitation invitation) {
@@ -282,11 +310,10 @@ final class GroupRegistry {
   }
 
   private DefaultGroup addGroup(GroupId groupId, Consumer<GroupEngine> initializer) {
-    DefaultGroup group = null;
+    DefaultGroup group = createGroup(groupId);
     try {
       files.markIncomplete(groupId);
-      group = openGroup(groupId);
-      initializer.accept(group.getEngine());
+      group.getHolder().createGroup(initializer);
       // A joiner is already dialing, so this fsync overlaps its first round trip.
       files.markComplete(groupId);
       synchronized (this) {
@@ -295,27 +322,14 @@ final class GroupRegistry {
       }
       return group;
     } catch (RuntimeException e) {
-      if (group != null) {
-        group.close();
-      }
+      group.close(/* staysDormant= */ false);
       files.deleteGroup(groupId);
       throw e;
     }
   }
 
-  private DefaultGroup openGroup(GroupId groupId) {
-    keys.saveKeys();
+  private DefaultGroup createGroup(GroupId groupId) {
     return new DefaultGroup(
-        this,
-        executors,
-        listener ->
-            new GroupEngine(
-                machine, groupId, files.getDatabaseFile(groupId), store -> store, listener));
-  }
-
-  synchronized void checkOpen() {
-    if (closed) {
-      throw new InvalidRequestException("The device is closed");
-    }
+        this, executors, listener -> new EngineHolder(context, groupId, listener));
   }
 }

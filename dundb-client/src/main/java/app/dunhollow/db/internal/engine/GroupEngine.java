@@ -25,6 +25,7 @@ import app.dunhollow.db.replication.channel.EarlyStream;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.capture.LocalTransaction;
@@ -42,6 +43,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -415,6 +417,27 @@ public final class GroupEngine {
 
           releaseResources();
         });
+  }
+
+  /** Closes the file as {@link Replica#closeIfDormant} decides. Waits for no transaction. */
+  public @Nullable DormantRecord closeIfDormant(Predicate<DormantRecord> condition) {
+    if (!lock.tryAcquire()) {
+      return null;
+    }
+    DormantRecord record = null;
+    try {
+      if (!repair.isPending() && !lateRows.isScheduled() && !reader.hasOpenCursors()) {
+        record = replica.closeIfDormant(condition);
+      }
+      if (record != null) {
+        releaseResources();
+      }
+    } catch (StorageException e) {
+      // The status reports a failed flush. A failed close leaves the WAL, which voids the record.
+    } finally {
+      lock.release();
+    }
+    return record;
   }
 
   /** Withdraws this copy from the connected writers, unless the group is closed or unusable. */

@@ -45,7 +45,11 @@ public final class GroupLock {
     this.executor = executor;
   }
 
-  public InvalidRequestException createClosedException() {
+  InvalidRequestException createClosedException() {
+    return createClosedException(groupId);
+  }
+
+  public static InvalidRequestException createClosedException(GroupId groupId) {
     return new InvalidRequestException(
         "The device was closed, or the group was forgotten: groupId=" + groupId);
   }
@@ -85,6 +89,11 @@ public final class GroupLock {
   void markClosed() {
     closed = true;
     queuedCalls.forEach(call -> call.completeExceptionally(createClosedException()));
+  }
+
+  /** Returns false if the group is closed, or if the executor has an owner. */
+  boolean tryAcquire() {
+    return executor.tryAcquire() && registerOwner();
   }
 
   boolean acquireIfOpen() {

@@ -258,6 +258,10 @@ public final class GroupReader {
     return getOpenDatabase().readCommitted(action);
   }
 
+  boolean hasOpenCursors() {
+    return !openCursors.isEmpty();
+  }
+
   void closeCursors() {
     openCursors.forEach(OpenCursor::close);
   }

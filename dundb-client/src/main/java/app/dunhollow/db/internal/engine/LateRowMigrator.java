@@ -58,6 +58,10 @@ final class LateRowMigrator {
     }
   }
 
+  boolean isScheduled() {
+    return isScheduled;
+  }
+
   private void handleAddition() {
     mayHaveRows = true;
     scheduleIfDue();

@@ -108,6 +108,11 @@ final class TableRepair implements DamageListener {
     }
   }
 
+  /** Returns whether a rebuild or an import is still to be done. */
+  boolean isPending() {
+    return damaged || !pendingImports.isEmpty() || rebuilder.isRebuildDue();
+  }
+
   boolean isDamaged() {
     return damaged || findDueImport() != null;
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.Row;
 import app.dunhollow.db.Subscription;
 import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.error.DunDbException;
+import app.dunhollow.db.internal.engine.EngineLease;
 import app.dunhollow.db.internal.engine.GroupReader;
 import app.dunhollow.db.tables.storage.MemoryBudget;
 import java.util.Collections;
@@ -18,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the committed changes of one group to change listeners and live queries. */
 public final class ChangePublisher {
@@ -30,7 +32,7 @@ public final class ChangePublisher {
   private static final int SEARCH_PAUSE_FACTOR = 10;
 
   private final CallbackExecutors executors;
-  private final Supplier<GroupReader> reader;
+  private final Supplier<@Nullable EngineLease> leaseIfOpen;
   private final Set<MergingQueue<ChangeEvent>> listeners = new CopyOnWriteArraySet<>();
   private final Set<QuerySubscription> queries = new CopyOnWriteArraySet<>();
   private final MergingQueue<ChangeEvent> conflictSearches;
@@ -38,9 +40,9 @@ public final class ChangePublisher {
   /** The kind, table and key of each conflict that the latest search derived from the rows. */
   private Set<Row> derivedConflicts = Set.of();
 
-  public ChangePublisher(CallbackExecutors executors, Supplier<GroupReader> reader) {
+  public ChangePublisher(CallbackExecutors executors, Supplier<@Nullable EngineLease> leaseIfOpen) {
     this.executors = executors;
-    this.reader = reader;
+    this.leaseIfOpen = leaseIfOpen;
     conflictSearches = MergingQueue.createBackgroundQueue(executors, this::searchConflicts);
   }
 
@@ -86,14 +88,23 @@ public final class ChangePublisher {
     listeners.clear();
   }
 
-  /** A merge reports only the conflicts that it stores, which have positive ids. */
+  /** A listener alone opens no group. */
   private void searchConflicts(ChangeEvent event) {
-    if (!event.schemaChanged() && !reader.get().hasConstraints(event.tables())) {
+    try (EngineLease lease = leaseIfOpen.get()) {
+      if (lease != null) {
+        searchConflicts(lease.getEngine().getReader(), event);
+      }
+    }
+  }
+
+  /** A merge reports only the conflicts that it stores, which have positive ids. */
+  private void searchConflicts(GroupReader reader, ChangeEvent event) {
+    if (!event.schemaChanged() && !reader.hasConstraints(event.tables())) {
       return;
     }
     long startNanos = System.nanoTime();
     Set<Row> found = new HashSet<>();
-    for (Conflict conflict : reader.get().getConflicts()) {
+    for (Conflict conflict : reader.getConflicts()) {
       if (conflict.id() < 0) {
         Object[] values =
             Stream.concat(

@@ -6,6 +6,7 @@ import app.dunhollow.db.Row;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.internal.engine.EngineLease;
 import app.dunhollow.db.internal.engine.EngineTransaction;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.engine.ReadTransaction;
@@ -42,6 +43,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
 
   static final QueryResult EMPTY_RESULT = new QueryResult(List.of(), List.of(), 0);
 
+  private final EngineLease lease;
   private final GroupEngine engine;
   private final MigrationToolState migrationTool = new MigrationToolState();
   private final Set<JdbcStatement<?>> openStatements = ConcurrentHashMap.newKeySet();
@@ -58,9 +60,10 @@ final class JdbcConnection extends JdbcObject<Connection> {
   private boolean readOnly;
   private int savepointCount;
 
-  JdbcConnection(GroupEngine engine) {
+  JdbcConnection(EngineLease lease) {
     super(Connection.class);
-    this.engine = engine;
+    this.lease = lease;
+    engine = lease.getEngine();
   }
 
   public Statement createStatement() {
@@ -328,7 +331,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
 
   @Override
   void releaseResources() {
-    try {
+    try (lease) {
       rollback();
     } finally {
       new ArrayList<>(openStatements).forEach(JdbcStatement::close);

@@ -154,8 +154,10 @@ class JdbcConcurrencyTest {
   }
 
   private GroupEngine getEngine() throws NoSuchMethodException {
+    Object holder =
+        ReflectionSupport.invokeMethod(group.getClass().getDeclaredMethod("getHolder"), group);
     return (GroupEngine)
-        ReflectionSupport.invokeMethod(group.getClass().getDeclaredMethod("getEngine"), group);
+        ReflectionSupport.invokeMethod(holder.getClass().getDeclaredMethod("findEngine"), holder);
   }
 
   private Connection beginTransaction() throws SQLException {

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.watch.WatchServer;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -28,6 +29,8 @@ public final class HostService implements MeterBinder {
   private final FleetPeers peers;
   private final Maintenance maintenance;
   private final FleetCallServer callServer;
+  private final WatchServer watchServer;
+  private final boolean servesWatches;
   private final ReleaseMeters releases = new ReleaseMeters();
   private final Scheduler scheduler;
   private final boolean receivesAppends;
@@ -77,7 +80,15 @@ public final class HostService implements MeterBinder {
                 executor,
                 shedder::isUnderLoad));
     callServer = new FleetCallServer(maintenance);
-    maintenance.startTasks();
+    servesWatches = machine.features().contains(Feature.GROUP_WATCH);
+    watchServer =
+        new WatchServer(
+            machine.environment().scheduler(),
+            groupId ->
+                policy.getHostList().selectHostIds(groupId).contains(self)
+                    ? storage.findDigest(groupId)
+                    : null);
+    maintenance.startTasks(watchServer::handleDigestChange);
     machine.network().acceptStreams(this::acceptStream);
   }
 
@@ -130,6 +141,9 @@ public final class HostService implements MeterBinder {
     }
     if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
       return new ReplicationReceiver(stream, groups, scheduler);
+    }
+    if (servesWatches && openingMessage.equals(WatchServer.OPENING_MESSAGE)) {
+      return watchServer.acceptStream(stream);
     }
     return callServer.acceptStream(stream, openingMessage);
   }

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.Machine;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A host's background work: it follows the other hosts and the host list, repairs and scrubs. All
@@ -30,9 +31,10 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     refresher = new PolicyRefresher(context);
   }
 
-  void startTasks() {
+  /** {@code digestListener} learns of the same changes as the index. */
+  void startTasks(Consumer<GroupId> digestListener) {
     context.groups().setListener(this);
-    context.storage().setDigestListener(index::markChanged);
+    context.storage().setDigestListener(digestListener.andThen(index::markChanged));
     context.executor().execute(() -> context.peers().startPolls(this));
     context.executor().execute(index::startLoad);
     context.executor().execute(publisher::scanPeriodically);

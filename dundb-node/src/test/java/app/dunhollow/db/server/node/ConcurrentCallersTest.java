@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -163,8 +164,9 @@ class ConcurrentCallersTest extends ApiFixture {
   /** Fails statements of the writing connection, when they leave its statement cache. */
   private void installFaults(Random random) throws ReflectiveOperationException {
     Object owner = group;
-    for (String name : List.of("engine", "database", "connection")) {
+    for (String name : List.of("holder", "state", "database", "connection")) {
       owner = getField(owner, name).get(owner);
+      owner = owner instanceof AtomicReference<?> reference ? reference.get() : owner;
     }
     getField(owner, "idleStatements")
         .set(

@@ -72,6 +72,11 @@ public final class EventLoop implements Executor {
     }
   }
 
+  /** Returns the time until the next deadline, which is huge if there is none. */
+  public long getTimerDelayMillis() {
+    return timerMillis == Long.MAX_VALUE ? Long.MAX_VALUE : timerMillis - getNowMillis();
+  }
+
   public void cancelTimer() {
     timer.cancel();
     timerMillis = Long.MAX_VALUE;

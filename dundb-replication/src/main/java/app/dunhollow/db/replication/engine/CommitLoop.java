@@ -279,6 +279,11 @@ final class CommitLoop {
       engine.saveProgress();
       runGuarded(this::flush);
     }
+    closeWithoutFlush();
+  }
+
+  /** Unlike {@link #close}, it runs no further pass, which could append a record. */
+  void closeWithoutFlush() {
     queuedTaskCount.set(Integer.MIN_VALUE / 2);
     stopEngine(createClosedException());
   }

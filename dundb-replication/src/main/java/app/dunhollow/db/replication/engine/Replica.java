@@ -29,6 +29,7 @@ import app.dunhollow.db.replication.maintenance.LevelRaiser;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -457,6 +458,25 @@ public final class Replica {
   /** Closes the replica if it has no stream and no pending work. */
   public boolean closeIfIdle() {
     return loop.closeIfIdle();
+  }
+
+  /**
+   * Closes a device's replica if a {@code GroupWatcher} can stand in for it, and {@code condition}
+   * accepts the record of that watch. Returns that record, or null if the replica stays open.
+   */
+  public @Nullable DormantRecord closeIfDormant(Predicate<DormantRecord> condition) {
+    // The first check spares most groups the flush.
+    if (!loop.isLoaded() || DormancyCheck.createRecord(loop.loadEngine(), getStatus()) == null) {
+      return null;
+    }
+    loop.getEngine().saveProgress();
+    flush();
+    DormantRecord record = DormancyCheck.createRecord(loop.getEngine(), getStatus());
+    if (record == null || !condition.test(record)) {
+      return null;
+    }
+    loop.closeWithoutFlush();
+    return record;
   }
 
   /** Commits what is pending and ends all streams. The caller then closes the store. */

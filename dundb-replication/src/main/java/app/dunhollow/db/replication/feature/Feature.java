@@ -18,7 +18,10 @@ public enum Feature {
   BUCKET_DIGESTS(22),
 
   /** The host places groups by the zones of its list. */
-  ZONES(34);
+  ZONES(34),
+
+  /** A host serves watch streams, which report the changes of a device's dormant groups. */
+  GROUP_WATCH(29);
 
   private final int bitIndex;
 

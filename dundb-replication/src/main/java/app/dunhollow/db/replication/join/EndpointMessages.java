@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Converts between endpoints and their form in a join's messages. */
-final class EndpointMessages {
+public final class EndpointMessages {
   private EndpointMessages() {}
 
-  static List<PeerEndpoint> toMessages(List<Endpoint> endpoints) {
+  public static List<PeerEndpoint> toMessages(List<Endpoint> endpoints) {
     List<PeerEndpoint> messages = new ArrayList<>();
     for (Endpoint endpoint : endpoints) {
       PeerEndpoint.Builder message = PeerEndpoint.newBuilder().setId(endpoint.id().bytes());
@@ -22,7 +22,7 @@ final class EndpointMessages {
     return messages;
   }
 
-  static List<Endpoint> fromMessages(List<PeerEndpoint> messages) {
+  public static List<Endpoint> fromMessages(List<PeerEndpoint> messages) {
     List<Endpoint> endpoints = new ArrayList<>();
     for (PeerEndpoint message : messages) {
       endpoints.add(

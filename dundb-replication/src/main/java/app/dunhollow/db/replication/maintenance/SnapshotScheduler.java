@@ -118,7 +118,7 @@ public final class SnapshotScheduler {
         : null;
   }
 
-  boolean isBuilding() {
+  public boolean isBuilding() {
     return builder.isBuilding();
   }
 

@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Lists a synced writer at its relays while it holds an invitation that any writer may admit. */
-final class WriterListings {
+public final class WriterListings {
   private final ReplicaState state;
   private final Map<MachineId, List<Cancellable>> listingsByInviter = new LinkedHashMap<>();
 
@@ -25,14 +25,26 @@ final class WriterListings {
     this.state = state;
   }
 
-  /** Runs after each change of the membership. */
-  void updateListings() {
+  /** Returns the secrets under which the device is listed at each of its relays. */
+  public static List<ByteString> listSecrets(ReplicaState state) {
+    return listInviters(state).stream()
+        .map(inviter -> Invitation.deriveListingSecret(state.getGroupId(), inviter))
+        .collect(Collectors.toList());
+  }
+
+  private static Set<MachineId> listInviters(ReplicaState state) {
     Set<MachineId> inviters = new LinkedHashSet<>();
     if (state.getMembership().isWriter(state.getSelf())) {
       state.getMembership().getInvitations().stream()
           .filter(InvitationView::isOpenToAnyWriter)
           .forEach(invitation -> inviters.add(invitation.inviter()));
     }
+    return inviters;
+  }
+
+  /** Runs after each change of the membership. */
+  void updateListings() {
+    Set<MachineId> inviters = listInviters(state);
     retainListings(inviters);
     inviters.forEach(inviter -> listingsByInviter.computeIfAbsent(inviter, this::addListings));
   }

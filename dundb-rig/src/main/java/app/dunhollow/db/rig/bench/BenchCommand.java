@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
     subcommands = {
       JoinBenchCommand.class,
       StartBenchCommand.class,
+      GroupsBenchCommand.class,
+      CommitsBenchCommand.class,
       ReconnectBenchCommand.class,
       HealBenchCommand.class,
       GroupBenchCommand.class,

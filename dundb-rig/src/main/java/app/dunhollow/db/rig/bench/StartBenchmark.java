@@ -26,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -69,7 +68,9 @@ final class StartBenchmark {
     EmulatedDevice founder = testbed.startNode("founder", testbed.getFleetOptions());
     directory = founder.dataDirectory().resolveSibling("starts");
     Build build = options.testbedOptions.getBuilds().findOtherBuild();
-    launcher = new StartLauncher(requireNonNullElseGet(build, Build::getCurrent), directory);
+    launcher =
+        new StartLauncher(
+            requireNonNullElseGet(build, Build::getCurrent), directory, StartProbe.class);
     List<EmulatedDevice> authors = new ArrayList<>(List.of(founder));
     if (options.datasetOptions.authorCount > 1) {
       authors.addAll(
@@ -112,9 +113,7 @@ final class StartBenchmark {
     machine.configureLink(profile, random);
     roundTrip = machine.getRoundTrip();
     Path dataDirectory = directory.resolve(name);
-    List<String> command =
-        new ArrayList<>(testbed.getNetwork().placeProcess(machine).commandPrefix());
-    command.addAll(List.of("taskset", "-c", listCores(coreCount)));
+    List<String> command = StartLauncher.getPrefix(testbed, machine, coreCount);
     command.addAll(createCommand(kind, dataDirectory.toString()));
     Thread.sleep(INVITATION_AGE_MILLIS);
     machine.resetCounters();
@@ -174,12 +173,6 @@ final class StartBenchmark {
     if (!digest.toHex().equals(group.getSummary().digest())) {
       failures.add(dataDirectory.getFileName() + " does not have the rows of the dataset");
     }
-  }
-
-  private static String listCores(int coreCount) {
-    return IntStream.range(0, coreCount)
-        .mapToObj(index -> Integer.toString(CpuAffinity.selectCore(index)))
-        .collect(Collectors.joining(","));
   }
 
   /** Returns the machine's total and stolen CPU time. See proc_stat(5). */

@@ -3,6 +3,8 @@ package app.dunhollow.db.rig.bench;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.rig.cluster.Build;
+import app.dunhollow.db.rig.cluster.Testbed;
+import app.dunhollow.db.rig.network.EmulatedMachine;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,6 +14,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Installs a build as its users do, and returns the commands that start it. */
@@ -50,12 +54,18 @@ final class StartLauncher {
           "slf4j-api");
 
   private final Path directory;
+  private final Class<?> probe;
   private final Path launcher;
   private final String appClassPath;
 
-  /** Copies the jars and the launcher of {@code build} to the new {@code directory}. */
-  StartLauncher(Build build, Path directory) throws IOException, InterruptedException {
+  /**
+   * Copies the jars and the launcher of {@code build} to the new {@code directory}. {@code probe}
+   * is the app.
+   */
+  StartLauncher(Build build, Path directory, Class<?> probe)
+      throws IOException, InterruptedException {
     this.directory = directory;
+    this.probe = probe;
     Path jar = Path.of(build.javaArguments().get(build.javaArguments().indexOf("-cp") + 1));
     Path library = jar.toAbsolutePath().resolveSibling("");
     Path script = library.resolve("../../../bin/dundb").normalize();
@@ -81,10 +91,22 @@ final class StartLauncher {
     new ProcessBuilder(getCliCommand(Kind.CLI, "--build-class-archive")).start().waitFor();
   }
 
+  /** Returns the programs that run a command as {@code machine}, on {@code coreCount} cores. */
+  static List<String> getPrefix(Testbed testbed, EmulatedMachine machine, int coreCount) {
+    List<String> prefix =
+        new ArrayList<>(testbed.getNetwork().placeProcess(machine).commandPrefix());
+    String cores =
+        IntStream.range(0, coreCount)
+            .mapToObj(index -> Integer.toString(CpuAffinity.selectCore(index)))
+            .collect(Collectors.joining(","));
+    prefix.addAll(List.of("taskset", "-c", cores));
+    return prefix;
+  }
+
   List<String> getAppCommand(List<String> jvmOptions, String... arguments) {
     List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", appClassPath, StartProbe.class.getName()));
+    command.addAll(List.of("-cp", appClassPath, probe.getName()));
     command.addAll(List.of(arguments));
     return command;
   }
@@ -99,10 +121,10 @@ final class StartLauncher {
   }
 
   private Path copyProbe() throws IOException {
-    String name = StartProbe.class.getName().replace('.', '/') + ".class";
+    String name = probe.getName().replace('.', '/') + ".class";
     Path file = directory.resolve("probe").resolve(name);
     Files.createDirectories(file.resolveSibling(""));
-    try (InputStream content = requireNonNull(StartProbe.class.getResourceAsStream("/" + name))) {
+    try (InputStream content = requireNonNull(probe.getResourceAsStream("/" + name))) {
       Files.copy(content, file);
     }
     return directory.resolve("probe");

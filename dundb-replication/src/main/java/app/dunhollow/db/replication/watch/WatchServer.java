@@ -1,0 +1,180 @@
+package app.dunhollow.db.replication.watch;
+
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.proto.WatchReply;
+import app.dunhollow.db.replication.proto.WatchRequest;
+import app.dunhollow.db.replication.proto.WatchedGroup;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A host's end of the watch streams. It loads no group and checks no membership: only a member can
+ * know a group's present digest, and any other digest gets the same answer as an unknown group.
+ * Thread-safe.
+ */
+public final class WatchServer {
+  /** The stream type and its version. */
+  public static final ByteString OPENING_MESSAGE = Bytes.wrap(new byte[] {4, 1});
+
+  /** A request has only this prefix of each digest. */
+  static final int DIGEST_LENGTH = 8;
+
+  static final int MAX_GROUPS_PER_REQUEST = 128;
+
+  /** Further groups of a stream are reported as changed, so their device keeps them open. */
+  static final int MAX_GROUPS_PER_STREAM = 10_000;
+
+  private final Scheduler scheduler;
+  private final Function<GroupId, @Nullable ByteString> findDigest;
+
+  /** The lists are immutable. */
+  private final Map<GroupId, List<DeviceWatch>> watches = new ConcurrentHashMap<>();
+
+  /**
+   * {@code findDigest} may block. It returns bytes that start with the digest of the group's stored
+   * frontier, or null unless this host stores and owns the group.
+   */
+  public WatchServer(Scheduler scheduler, Function<GroupId, @Nullable ByteString> findDigest) {
+    this.scheduler = scheduler;
+    this.findDigest = findDigest;
+  }
+
+  public StreamListener acceptStream(PeerStream stream) {
+    return new DeviceWatch(stream);
+  }
+
+  /** Call after a write that may have changed the digest, before that write is confirmed. */
+  public void handleDigestChange(GroupId groupId) {
+    for (DeviceWatch watch : watches.getOrDefault(groupId, List.of())) {
+      watch.executor.execute(() -> watch.reportIfChanged(groupId));
+    }
+  }
+
+  private final class DeviceWatch implements StreamListener {
+    private final PeerStream stream;
+    private final SerialExecutor executor = new SerialExecutor(scheduler);
+    private final Map<GroupId, ByteString> digests = new HashMap<>();
+    private boolean closed;
+
+    DeviceWatch(PeerStream stream) {
+      this.stream = stream;
+    }
+
+    @Override
+    public void onMessage(ByteString message) {
+      executor.execute(
+          () -> {
+            try {
+              if (!closed) {
+                answerRequest(WatchRequest.parseFrom(message));
+              }
+            } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+              close();
+            }
+            stream.releaseBytes(message.size());
+          });
+    }
+
+    @Override
+    public void onClose(String reason) {
+      executor.execute(this::close);
+    }
+
+    @Override
+    public void onConnected() {}
+
+    @Override
+    public void onDialFailed(String reason) {}
+
+    @Override
+    public void onWritable() {}
+
+    private void answerRequest(WatchRequest request) {
+      // A device that does not read its replies must not make them accumulate.
+      if (request.getGroupsCount() > MAX_GROUPS_PER_REQUEST || !stream.isWritable()) {
+        close();
+        return;
+      }
+      WatchReply.Builder reply = WatchReply.newBuilder().setAnswersRequest(true);
+      for (WatchedGroup group : request.getGroupsList()) {
+        // The copies do not keep the request's buffer alive.
+        GroupId groupId = new GroupId(Bytes.wrap(group.getGroupId().toByteArray()));
+        removeGroup(groupId);
+        if (group.getDigest().isEmpty()) {
+          continue;
+        }
+        Bytes.checkLength("Digest", group.getDigest(), DIGEST_LENGTH);
+        // The group is added first, so that a write during the comparison is not missed.
+        addGroup(groupId, Bytes.wrap(group.getDigest().toByteArray()));
+        if (digests.size() > MAX_GROUPS_PER_STREAM || hasChanged(groupId)) {
+          removeGroup(groupId);
+          reply.addChangedGroupIds(groupId.bytes());
+        } else {
+          stream.markAuthorized();
+        }
+      }
+      stream.sendMessage(reply.build().toByteString());
+    }
+
+    private void reportIfChanged(GroupId groupId) {
+      if (digests.containsKey(groupId) && hasChanged(groupId)) {
+        removeGroup(groupId);
+        stream.sendMessage(
+            WatchReply.newBuilder().addChangedGroupIds(groupId.bytes()).build().toByteString());
+      }
+    }
+
+    private boolean hasChanged(GroupId groupId) {
+      try {
+        ByteString stored = findDigest.apply(groupId);
+        return stored == null || !stored.startsWith(digests.get(groupId));
+      } catch (StorageException e) {
+        // The group's session then reports the failure, or moves to another host.
+        return true;
+      }
+    }
+
+    private void addGroup(GroupId groupId, ByteString digest) {
+      digests.put(groupId, digest);
+      watches.compute(
+          groupId,
+          (id, present) -> {
+            List<DeviceWatch> extended = new ArrayList<>(present == null ? List.of() : present);
+            extended.add(this);
+            return Collections.unmodifiableList(extended);
+          });
+    }
+
+    private void removeGroup(GroupId groupId) {
+      if (digests.remove(groupId) != null) {
+        watches.computeIfPresent(
+            groupId,
+            (id, present) -> {
+              List<DeviceWatch> remaining = new ArrayList<>(present);
+              remaining.remove(this);
+              return remaining.isEmpty() ? null : Collections.unmodifiableList(remaining);
+            });
+      }
+    }
+
+    private void close() {
+      closed = true;
+      List.copyOf(digests.keySet()).forEach(this::removeGroup);
+      stream.close();
+    }
+  }
+}
