@@ -13,6 +13,7 @@
   <properties>
     <!-- A second build would otherwise embed the dependencies in the first build's result. -->
     <maven.jar.forceCreation>true</maven.jar.forceCreation>
+    <baseline.profile>${project.build.directory}/baseline-prof.txt</baseline.profile>
     <!-- R8's own assertions are slow. -->
     <enableAssertions>false</enableAssertions>
   </properties>
@@ -22,7 +23,7 @@
       <groupId>app.dunhollow</groupId>
       <artifactId>dundb-client</artifactId>
     </dependency>
-    <!-- Its jar has a resource of the same name as Bouncy Castle's. -->
+    <!-- An app needs these annotations only to compile. -->
     <dependency>
       <groupId>org.jspecify</groupId>
       <artifactId>jspecify</artifactId>
@@ -66,6 +67,19 @@
                     <regexpmapper from="([^/]*/[^/]*)$" to="\1"/>
                   </firstmatchmapper>
                 </unzip>
+                <!-- The baseline profile has two rules per class that the client's build has recorded. -->
+                <concat destfile="${baseline.profile}">
+                  <zipentry zipfile="${app.dunhollow:dundb-client:jar}"
+                    name="app/dunhollow/db/internal/startup/join-classes.txt"/>
+                  <filterchain>
+                    <linecontainsregexp negate="true">
+                      <regexp pattern="^(javax?|jdk|sun|com\.sun)\.|\.JoinWorkload"/>
+                    </linecontainsregexp>
+                    <replacestring from="." to="/"/>
+                    <replaceregex pattern="(.+)" replace="L\1;${line.separator}HSPL\1;->**(**)**"/>
+                  </filterchain>
+                </concat>
+                <attachartifact file="${baseline.profile}" classifier="baseline-prof" type="txt"/>
               </target>
             </configuration>
           </execution>

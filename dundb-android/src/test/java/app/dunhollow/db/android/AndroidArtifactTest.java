@@ -14,13 +14,12 @@ import com.github.luben.zstd.util.ZstdVersion;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -60,14 +59,6 @@ class AndroidArtifactTest {
             .setOutput(SHRUNK_APP, OutputMode.ClassFile)
             .setProguardMapOutputPath(ARTIFACT.resolveSibling("shrunk-app.map"))
             .build());
-    // The Android Gradle plugin also drops the signature of Bouncy Castle's jar.
-    try (FileSystem jar = FileSystems.newFileSystem(SHRUNK_APP);
-        DirectoryStream<Path> signatures =
-            Files.newDirectoryStream(jar.getPath("META-INF"), "*.{SF,RSA}")) {
-      for (Path signature : signatures) {
-        Files.delete(signature);
-      }
-    }
   }
 
   @Test
@@ -115,6 +106,22 @@ class AndroidArtifactTest {
     assertThat(entries)
         .filteredOn(AndroidArtifactTest::isNativeLibrary)
         .containsExactlyInAnyOrderElementsOf(expectedLibraries);
+  }
+
+  @Test
+  void baselineProfileNamesThePackagedClassesOfAJoin() throws Exception {
+    Set<String> packagedRules = new HashSet<>();
+    for (Path jar : listAppDependencies()) {
+      for (String name : listEntries(jar)) {
+        String descriptor = "L" + name.replace(".class", ";");
+        packagedRules.addAll(List.of(descriptor, "HSP" + descriptor + "->**(**)**"));
+      }
+    }
+
+    assertThat(Files.readAllLines(ARTIFACT.resolveSibling("baseline-prof.txt")))
+        .contains(
+            "Lapp/dunhollow/db/replication/join/Joiner;", "HSPLorg/sqlite/core/NativeDB;->**(**)**")
+        .allMatch(packagedRules::contains);
   }
 
   /** Returns the output of the app, which gets the desktop libraries of {@code nativeArtifacts}. */
