@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class RoutingTable {
   static final int MAX_REGISTRATIONS_PER_KEY = 8;
 
-  /** Three intervals of a machine in the background. */
-  static final long IDLE_TIMEOUT_MILLIS = 75_000;
-
   /** For registrations and dialers each, so that forged dials cannot displace registrations. */
   private static final int MAX_ENTRY_COUNT = 500_000;
 
@@ -220,7 +217,7 @@ final class RoutingTable {
   }
 
   private void removeIdleEntries() {
-    long limitMillis = clock.getMonotonicMillis() - IDLE_TIMEOUT_MILLIS;
+    long limitMillis = clock.getMonotonicMillis() - RelayPackets.IDLE_TIMEOUT_MILLIS;
     for (Map<PacketChannel, Entry> entries : List.of(registrations, dialers)) {
       while (!entries.isEmpty()
           && entries.values().iterator().next().lastHeardMillis < limitMillis) {

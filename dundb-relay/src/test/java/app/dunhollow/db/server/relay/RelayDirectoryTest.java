@@ -10,6 +10,7 @@ import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.relay.Listings;
 import app.dunhollow.db.transport.relay.RegistrationProofs;
+import app.dunhollow.db.transport.relay.RelayPackets;
 import app.dunhollow.db.transport.wire.Listing;
 import app.dunhollow.db.transport.wire.LookupResult;
 import app.dunhollow.db.transport.wire.Register;
@@ -74,7 +75,7 @@ class RelayDirectoryTest extends VirtualRelay {
     machines.forEach(machine -> machine.registrations.addListing(ADDRESS, SECRET));
     scheduler.advanceTime(1_000);
     network.isolateMachine(machines.get(0).sockets);
-    scheduler.advanceTime(RoutingTable.IDLE_TIMEOUT_MILLIS);
+    scheduler.advanceTime(RelayPackets.IDLE_TIMEOUT_MILLIS);
 
     List<MachineId> found = new ArrayList<>(findMachines(SECRET));
     assertThat(found).hasSize(RelayDirectory.MAX_RESULT_COUNT);

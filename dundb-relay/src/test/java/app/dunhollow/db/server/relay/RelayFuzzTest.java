@@ -58,7 +58,7 @@ public class RelayFuzzTest {
     assertThat(machine.readResponse().hasRegistered()).isTrue();
     assertThat(forged.receivedBytes).isLessThanOrEqualTo(3 * forged.sentBytes);
     assertThat(relay.readGauge("registrations")).isLessThanOrEqualTo(2);
-    relay.scheduler.advanceTime(RoutingTable.IDLE_TIMEOUT_MILLIS + 1);
+    relay.scheduler.advanceTime(RelayPackets.IDLE_TIMEOUT_MILLIS + 1);
     assertThat(relay.readGauge("registrations") + relay.readGauge("streams")).isZero();
   }
 

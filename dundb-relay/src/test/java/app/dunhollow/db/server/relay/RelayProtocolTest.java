@@ -129,7 +129,7 @@ class RelayProtocolTest extends VirtualRelay {
 
     for (int index = 0; index < 3; index++) {
       machine.sendToRelay(RelayPackets.createKeepalive());
-      scheduler.advanceTime(RoutingTable.IDLE_TIMEOUT_MILLIS);
+      scheduler.advanceTime(RelayPackets.IDLE_TIMEOUT_MILLIS);
       assertThat(readGauge("registrations")).isOne();
     }
     scheduler.advanceTime(1);

@@ -17,6 +17,15 @@ final class Attempt {
 
   long probedMicros;
 
+  /** When the first probe left, which in a new process is long after the start. */
+  long openedMicros = Long.MIN_VALUE;
+
+  /** When the other machine last sent a packet that is no refusal. */
+  long answeredMicros = Long.MIN_VALUE;
+
+  /** Whether the latest probe asks only if the other machine is there. */
+  boolean probesPresence;
+
   /** How long TCP took to connect; -1 until then, for UDP and through a proxy. */
   long connectMicros = -1;
 

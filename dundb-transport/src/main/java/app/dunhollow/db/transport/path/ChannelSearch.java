@@ -31,6 +31,12 @@ public final class ChannelSearch implements PacketListener {
   /** TLS 1.2 takes two round trips after TCP has connected, and the handshake one. */
   private static final int ANSWER_ROUND_TRIPS = 3;
 
+  /** After a heal, a peer registers at its relays again within this time. */
+  private static final long MIN_ABSENCE_MICROS = 15_000_000;
+
+  /** Exceeds two rounds at one relay. A longer silence may be a partition, which can heal. */
+  private static final long MAX_REFUSAL_GAP_MICROS = 14_000_000;
+
   private static final int ROUNDS_PER_FULL_ROUND = 5;
   private static final int FIRST_FULL_ROUND = 2;
 
@@ -74,6 +80,11 @@ public final class ChannelSearch implements PacketListener {
   private @Nullable DialPriority priority;
   private int roundCount;
   private long roundMicros;
+
+  /** The present series of refusals by relays. */
+  private long firstRefusalMicros;
+
+  private long latestRefusalMicros = Long.MIN_VALUE / 2;
   private boolean closed;
 
   public ChannelSearch(Object lock, DialPolicy policy, ChannelDialer dialer, Owner owner) {
@@ -157,6 +168,32 @@ public final class ChannelSearch implements PacketListener {
     return upgrades;
   }
 
+  /**
+   * Returns whether {@code channel} leads to a relay, and the relays have long been saying that the
+   * other machine is not registered. If so, {@link #tryMarkPresent} expects an answer there.
+   */
+  public boolean isPeerAbsent(PacketChannel channel) {
+    Attempt attempt = pool.findAttempt(channel);
+    if (attempt == null || !attempt.address.isRelayed()) {
+      return false;
+    }
+    attempt.probesPresence =
+        latestRefusalMicros > getNowMicros() - MAX_REFUSAL_GAP_MICROS
+            && latestRefusalMicros - firstRefusalMicros >= MIN_ABSENCE_MICROS;
+    return attempt.probesPresence;
+  }
+
+  /** Ends the absence, and returns true, at most once per {@link #isPeerAbsent}. */
+  public boolean tryMarkPresent(PacketChannel channel) {
+    Attempt attempt = pool.findAttempt(channel);
+    if (attempt == null || !attempt.probesPresence) {
+      return false;
+    }
+    attempt.probesPresence = false;
+    firstRefusalMicros = getNowMicros();
+    return true;
+  }
+
   /** Returns the value of {@code Initiation.parallel} for {@code channel}. */
   public boolean expectsParallelConnections(PacketChannel channel) {
     return connections.expectsConnections(channel, priority);
@@ -230,7 +267,7 @@ public final class ChannelSearch implements PacketListener {
               getNowMicros() + ANSWER_ROUND_TRIPS * connections.getRoundTripMicros(attempt.address);
         }
         if (connections.anticipatesTransfer(attempt, priority)) {
-          parallelTimer.runAfter(connections.getDatagramDelayMicros(attempt));
+          parallelTimer.runAt(connections.getDatagramDeadlineMicros(attempt));
         }
       }
     }
@@ -244,6 +281,7 @@ public final class ChannelSearch implements PacketListener {
         attempt.open = true;
         owner.onOpen(channel);
         owner.sendProbe(channel);
+        attempt.openedMicros = getNowMicros();
       }
     }
   }
@@ -258,10 +296,17 @@ public final class ChannelSearch implements PacketListener {
       String refusal = Requests.parseRefusal(packet);
       if (refusal == null) {
         attempt.answered = true;
+        attempt.answeredMicros = getNowMicros();
         attempt.replacementMicros = Long.MAX_VALUE;
         owner.onPacket(channel, packet);
       } else {
         attempt.refusedMicros = getNowMicros();
+        if (attempt.address.isRelayed()) {
+          if (latestRefusalMicros <= attempt.refusedMicros - MAX_REFUSAL_GAP_MICROS) {
+            firstRefusalMicros = attempt.refusedMicros;
+          }
+          latestRefusalMicros = attempt.refusedMicros;
+        }
         attempt.replacementMicros =
             Math.min(
                 attempt.replacementMicros,
@@ -308,7 +353,7 @@ public final class ChannelSearch implements PacketListener {
     if ((!first || hasLowPriority()) && policy.suspendRounds(getNowMicros())) {
       return;
     }
-    probeAddresses(addresses);
+    probeAddresses(priority == DialPriority.IDLE ? selectIdleAddresses() : addresses);
     if (priority == null) {
       return; // The owner has ended during a probe.
     }
@@ -328,15 +373,39 @@ public final class ChannelSearch implements PacketListener {
     }
   }
 
+  /** A machine is registered at all of its relays, so they take turns. */
+  private List<Address> selectIdleAddresses() {
+    List<Address> selected = new ArrayList<>();
+    List<Address> relays = new ArrayList<>();
+    for (Address address : addresses) {
+      (address.isRelayed() ? relays : selected).add(address);
+    }
+    if (!relays.isEmpty()) {
+      selected.add(relays.get(roundCount % relays.size()));
+    }
+    return selected;
+  }
+
   private void probeAddresses(List<Address> targets) {
     roundMicros = getNowMicros();
     pool.closeExpiredChannels(roundMicros);
-    boolean full =
-        priority == DialPriority.IDLE
-            ? roundCount % 2 == 1
-            : roundCount % ROUNDS_PER_FULL_ROUND == FIRST_FULL_ROUND;
-    targets.forEach(address -> probeAddress(address, full));
+    for (Address address : targets) {
+      probeAddress(address, isFullRound(address));
+    }
     roundCount++;
+  }
+
+  /** Returns whether this round tries both protocols at {@code address}. */
+  private boolean isFullRound(Address address) {
+    if (priority != DialPriority.IDLE) {
+      return roundCount % ROUNDS_PER_FULL_ROUND == FIRST_FULL_ROUND;
+    }
+    if (!address.isRelayed()) {
+      return roundCount % 2 == 1;
+    }
+    // The registration and the sessions at a relay notice when its protocol stops working.
+    int relayCount = (int) addresses.stream().filter(Address::isRelayed).count();
+    return !policy.hasWorkingDatagrams(address) && roundCount / Math.max(1, relayCount) % 2 == 1;
   }
 
   /** Between two rounds, only a datagram is cheap enough to repeat. */
@@ -363,7 +432,9 @@ public final class ChannelSearch implements PacketListener {
     if (policy.pollUdpSuspicion(address)
         || full
         || likely == Protocol.STREAM
-        || (roundCount == 0 && priority == DialPriority.BULK)) {
+        || (roundCount == 0
+            && priority == DialPriority.BULK
+            && !policy.hasWorkingDatagrams(address))) {
       openChannel(address, Protocol.STREAM);
     }
     Attempt datagram = pool.findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
@@ -394,11 +465,16 @@ public final class ChannelSearch implements PacketListener {
 
   private void raceStreams() {
     for (Address address : addresses) {
-      if ((owner.isDial() || !policy.hasWorkingDatagrams(address))
+      boolean mayLackDatagrams =
+          (owner.isDial() && !(priority == DialPriority.IDLE && address.isRelayed()))
+              || !policy.hasWorkingDatagrams(address);
+      if (mayLackDatagrams
           && pool.findLatest(
                   address,
                   attempt ->
-                      attempt.protocol == Protocol.STREAM || attempt.refusedMicros >= roundMicros)
+                      attempt.protocol == Protocol.STREAM
+                          || attempt.refusedMicros >= roundMicros
+                          || (owner.isDial() && attempt.answeredMicros >= roundMicros))
               == null) {
         openChannel(address, Protocol.STREAM);
       }

@@ -59,6 +59,7 @@ public final class DialPolicy {
   private Protocol latestProtocol = Protocol.DATAGRAM;
   private long networkChangeMicros = Long.MIN_VALUE;
   private long lowPriorityStartMicros = Long.MIN_VALUE;
+  private long idleStartMicros = Long.MIN_VALUE;
   private volatile boolean foreground = true;
   private volatile boolean lossyConnections;
   private volatile boolean directConnections;
@@ -165,6 +166,11 @@ public final class DialPolicy {
     return openedMicros < networkChangeMicros;
   }
 
+  /** Returns whether a dial at {@code nowMicros} probably ends the outage of a network change. */
+  public synchronized boolean followsNetworkChange(long nowMicros) {
+    return networkChangeMicros > nowMicros - CUT_OFF_MICROS;
+  }
+
   synchronized boolean hasWorkingDatagrams(Address address) {
     return workingProtocols.get(address) == Protocol.DATAGRAM;
   }
@@ -208,11 +214,17 @@ public final class DialPolicy {
   }
 
   /**
-   * Returns when the first round of a search with {@code priority} starts, at most a round late.
+   * Returns when the first round of a search with {@code priority} starts, at most one of its
+   * rounds late.
    */
   synchronized long reserveStartMicros(DialPriority priority, long nowMicros) {
     if (!priority.isLow()) {
       return nowMicros;
+    }
+    if (priority == DialPriority.IDLE) {
+      long nextMicros = Math.max(nowMicros, idleStartMicros + LOW_PRIORITY_START_GAP_MICROS);
+      idleStartMicros = Math.min(nextMicros, nowMicros + IDLE_ROUND_MICROS);
+      return idleStartMicros;
     }
     long nextMicros = Math.max(nowMicros, lowPriorityStartMicros + LOW_PRIORITY_START_GAP_MICROS);
     lowPriorityStartMicros = Math.min(nextMicros, nowMicros + ROUND_MICROS);

@@ -73,9 +73,16 @@ final class ParallelConnections {
                 && getRoundTripMicros(attempt.address) >= DialPolicy.ROUND_MICROS));
   }
 
-  /** Returns how long UDP may still answer after {@code attempt} has connected. */
-  long getDatagramDelayMicros(Attempt attempt) {
-    return DATAGRAM_DELAY_MICROS + getRoundTripMicros(attempt.address) / 16;
+  /** Returns until when UDP may still answer, now that {@code attempt} has connected. */
+  long getDatagramDeadlineMicros(Attempt attempt) {
+    long roundTripMicros = getRoundTripMicros(attempt.address);
+    Attempt datagram =
+        pool.findLatest(attempt.address, other -> other.protocol == Protocol.DATAGRAM);
+    long answerMicros = attempt.getConnectedMicros();
+    if (datagram != null && datagram.startMicros <= attempt.startMicros + DATAGRAM_DELAY_MICROS) {
+      answerMicros = Math.max(answerMicros, datagram.openedMicros + roundTripMicros);
+    }
+    return answerMicros + DATAGRAM_DELAY_MICROS + roundTripMicros / 16;
   }
 
   /** Saves a transfer one round trip. A server that closes each connection gets them only once. */
@@ -85,7 +92,11 @@ final class ParallelConnections {
             .filter(attempt -> anticipatesTransfer(attempt, priority))
             .min(Comparator.comparingLong(Attempt::getConnectedMicros))
             .orElse(null);
-    if (first != null && !anticipated) {
+    if (first != null
+        && !anticipated
+        && pool.findLatest(
+                first.address, other -> other.protocol == Protocol.DATAGRAM && other.answered)
+            == null) {
       anticipated = true;
       openConnections(first.channel);
     }

@@ -23,6 +23,10 @@ final class DatagramLimits {
     }
   }
 
+  synchronized void removeLimit(MachineId peer) {
+    expiryMicros.remove(peer);
+  }
+
   synchronized int getMaxDatagramBytes(MachineId peer, long nowMicros) {
     return nowMicros < expiryMicros.getOrDefault(peer, Long.MIN_VALUE)
         ? SMALL_DATAGRAM_BYTES

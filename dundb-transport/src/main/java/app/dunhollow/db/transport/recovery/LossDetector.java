@@ -55,6 +55,10 @@ final class LossDetector {
     return bytesInFlight;
   }
 
+  long getLastAckMicros() {
+    return lastAckMicros;
+  }
+
   long getLossDueMicros() {
     return lossDueMicros;
   }

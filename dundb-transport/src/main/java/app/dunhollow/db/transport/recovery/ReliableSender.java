@@ -45,8 +45,9 @@ public final class ReliableSender {
   private final LossDetector losses;
   private final RepairPolicy repairPolicy = new RepairPolicy();
   private final OutageDetector outages = new OutageDetector();
-  private final BlackHoleDetector blackHoles = new BlackHoleDetector();
-  private final int maxDatagramBytes;
+  private final BlackHoleDetector blackHoles;
+  private final RepairBudget.Share repairShare;
+
   private CongestionController congestion;
   private ConnectionPacer pacer;
   private @Nullable NetworkPath dataPath;
@@ -71,7 +72,8 @@ public final class ReliableSender {
     this.bottlenecks = bottlenecks;
     segments = new SegmentSender(source, this::countRepairs);
     losses = new LossDetector(rtt);
-    maxDatagramBytes = bottlenecks.getDatagramLimits().getMaxDatagramBytes(peer, nowMicros);
+    repairShare = new RepairBudget.Share(nowMicros);
+    blackHoles = new BlackHoleDetector(peer, bottlenecks.getDatagramLimits(), rtt, nowMicros);
     congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
     pacer = new ConnectionPacer(rtt);
     lastDataMicros = nowMicros;
@@ -82,7 +84,12 @@ public final class ReliableSender {
   }
 
   public int getMaxDatagramBytes() {
-    return maxDatagramBytes;
+    return blackHoles.getMaxDatagramBytes();
+  }
+
+  /** Returns whether a full-sized ping should precede the next payload on {@code path}. */
+  public boolean pollSizeProbe(NetworkPath path, long nowMicros) {
+    return !path.isReliable() && blackHoles.pollProbe(nowMicros);
   }
 
   /** Returns whether the path loses all large segments. The next session sends smaller ones. */
@@ -141,8 +148,10 @@ public final class ReliableSender {
     if (nowMicros >= losses.getLossDueMicros()) {
       detectLosses(false, nowMicros);
     }
-    segments.closeBlockIfDue(
-        byteCount -> bottlenecks.tryChargeRepairs(byteCount, nowMicros), nowMicros);
+    if (nowMicros >= segments.getBlockDueMicros()) {
+      segments.closeDueBlock(
+          byteCount -> bottlenecks.tryChargeRepairs(repairShare, byteCount, nowMicros), nowMicros);
+    }
   }
 
   /** Returns whether the rate of {@code path} allows a payload now. */
@@ -206,7 +215,8 @@ public final class ReliableSender {
             packet.getSegmentsCount(),
             packet.hasRepair(),
             acknowledgedBytes,
-            paced));
+            paced,
+            packet.getTrain()));
     if (controlled) {
       congestion.recordSent(packet, byteCount);
       if (transfer != null) {
@@ -242,8 +252,10 @@ public final class ReliableSender {
       blackHoles.recordAcknowledged(packet);
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
-        repairPolicy.recordPacket(false);
         bottlenecks.recordOutcome(packet, false, nowMicros);
+      }
+      if (isRateSample(packet) || isLossSample(packet)) {
+        repairPolicy.recordPacket(false);
       }
     }
     pacer.recordAck(acknowledged, nowMicros - ack.getDelayMicros());
@@ -261,7 +273,6 @@ public final class ReliableSender {
       segments.markLost(packet);
       blackHoles.recordLost(packet, nowMicros);
     }
-    limitDatagramsIfBlackHole(nowMicros);
   }
 
   /**
@@ -273,6 +284,12 @@ public final class ReliableSender {
       return Long.MAX_VALUE;
     }
     long delayMicros = rtt.getSmoothedMicros() * 5 / 4;
+    // Behind a queue that other transfers fill, late packets are still on their way. A repetition
+    // would lengthen that queue, so it waits until the acknowledgements stop.
+    boolean queued =
+        rtt.isCongested()
+            || (dataPath != null && bottlenecks.isShared(dataPath.getChannel().getRemoteHost()));
+    long earliestMicros = queued ? losses.getLastAckMicros() : Long.MIN_VALUE;
     if (losses.countBytesFrom(repeatedEnd) > SMALL_TRANSFER_BYTES) {
       // TCP's fast retransmission has most of these acknowledged after two round trips.
       delayMicros = Math.max(delayMicros, rtt.getMinMicros() * 9 / 4);
@@ -280,7 +297,10 @@ public final class ReliableSender {
     for (SentPacket packet = losses.findPacketFrom(repeatedEnd);
         packet != null;
         packet = losses.findPacketFrom(repeatedEnd)) {
-      long dueMicros = packet.sentMicros() + delayMicros + 2 * AckTracker.MAX_DELAY_MICROS;
+      long dueMicros =
+          Math.max(packet.sentMicros(), earliestMicros)
+              + delayMicros
+              + 2 * AckTracker.MAX_DELAY_MICROS;
       if (dueMicros > nowMicros) {
         return dueMicros;
       }
@@ -333,15 +353,10 @@ public final class ReliableSender {
       segments.markLost(packet);
       if (isRateSample(packet)) {
         recordLoss(packet, nowMicros);
+      } else if (isLossSample(packet) && outages.recordLost(packet) < MIN_OUTAGE_LOSS_COUNT) {
+        repairPolicy.recordPacket(true);
       }
       blackHoles.recordLost(packet, nowMicros);
-    }
-    limitDatagramsIfBlackHole(nowMicros);
-  }
-
-  private void limitDatagramsIfBlackHole(long nowMicros) {
-    if (hasBlackHole()) {
-      bottlenecks.getDatagramLimits().recordBlackHole(peer, nowMicros);
     }
   }
 
@@ -358,6 +373,14 @@ public final class ReliableSender {
 
   private boolean isRateSample(SentPacket packet) {
     return packet.paced() && packet.path().isActive() && !congestion.isMeasuring();
+  }
+
+  /** Small messages and pings are not paced, but they too show the random loss of their path. */
+  private boolean isLossSample(SentPacket packet) {
+    return !packet.paced()
+        && !packet.inTrain()
+        && packet.path().isActive()
+        && !packet.path().isReliable();
   }
 
   private boolean isOnDatagrams() {

@@ -32,6 +32,9 @@ final class SegmentSender {
 
   private static final long BUDGET_RETRY_MICROS = 200_000;
 
+  /** The headers of a packet with a symbol, from IP on. */
+  private static final int SYMBOL_OVERHEAD_BYTES = 80;
+
   private static final class SentSegment {
     final ByteString bytes;
     boolean acknowledged;
@@ -90,7 +93,7 @@ final class SegmentSender {
     return code != null || !lostNumbers.isEmpty() || hasNewSegment() || hasDeferredRepair();
   }
 
-  /** Returns when {@link #closeBlockIfDue} has work, or {@link Long#MAX_VALUE}. */
+  /** Returns when {@link #closeDueBlock} has work, or {@link Long#MAX_VALUE}. */
   long getBlockDueMicros() {
     return hasPayload() ? Long.MAX_VALUE : blockDueMicros;
   }
@@ -99,10 +102,7 @@ final class SegmentSender {
    * {@code tryCharge} gets the size of a small block's repair symbols. If it refuses, the block
    * stays open, and later segments share its symbols.
    */
-  void closeBlockIfDue(LongPredicate tryCharge, long nowMicros) {
-    if (nowMicros < getBlockDueMicros()) {
-      return;
-    }
+  void closeDueBlock(LongPredicate tryCharge, long nowMicros) {
     IntSummaryStatistics sizes =
         segments.tailMap(openBlockStart).values().stream()
             .mapToInt(segment -> segment.bytes.size())
@@ -110,7 +110,7 @@ final class SegmentSender {
     long repairCount = countRepairs.apply((int) sizes.getCount()).total();
     if (repairCount == 0
         || sizes.getSum() >= MIN_LARGE_BLOCK_BYTES
-        || tryCharge.test(repairCount * sizes.getMax())) {
+        || tryCharge.test(repairCount * (sizes.getMax() + SYMBOL_OVERHEAD_BYTES))) {
       closeBlock();
     } else {
       blockDueMicros = nowMicros + BUDGET_RETRY_MICROS;

@@ -8,6 +8,7 @@ import app.dunhollow.db.transport.path.NetworkPath;
  * @param segmentCount 0 for a ping or a repair symbol
  * @param acknowledgedBytes the size of all packets that were acknowledged before this one left
  * @param paced whether the congestion controller chose its time, and so learns from its fate
+ * @param inTrain whether it left back to back with others, which may overflow a queue
  */
 record SentPacket(
     long number,
@@ -18,4 +19,5 @@ record SentPacket(
     int segmentCount,
     boolean repair,
     long acknowledgedBytes,
-    boolean paced) {}
+    boolean paced,
+    boolean inTrain) {}

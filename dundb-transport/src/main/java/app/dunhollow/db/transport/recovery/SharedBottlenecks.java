@@ -62,8 +62,8 @@ public final class SharedBottlenecks {
   }
 
   /** See {@link RepairBudget}. */
-  boolean tryChargeRepairs(long byteCount, long nowMicros) {
-    return fastUplink || repairBudget.tryCharge(byteCount, nowMicros);
+  boolean tryChargeRepairs(RepairBudget.Share share, long byteCount, long nowMicros) {
+    return fastUplink || repairBudget.tryCharge(share, byteCount, nowMicros);
   }
 
   UplinkPacer getUplinkPacer() {

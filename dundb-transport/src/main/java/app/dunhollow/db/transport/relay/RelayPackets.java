@@ -21,6 +21,9 @@ public final class RelayPackets {
   /** In a route, addresses every process that is registered with the key. */
   public static final int ANY_INSTANCE = 0;
 
+  /** A relay forgets a route after three intervals of a machine in the background. */
+  public static final long IDLE_TIMEOUT_MILLIS = 75_000;
+
   private static final int HEADER_BYTES = 1 + ROUTE_BYTES;
   public static final int MAX_DATAGRAM_BYTES = HEADER_BYTES + PacketChannel.MAX_DATAGRAM_BYTES;
   private static final byte FORWARDED = 0x50;

@@ -121,6 +121,10 @@ final class Dial implements ChannelSearch.Owner {
    */
   @Override
   public void sendProbe(PacketChannel channel) {
+    if (getPriority() == DialPriority.IDLE && search.isPeerAbsent(channel)) {
+      channel.sendPacket(PacketCodec.createPresenceProbe());
+      return;
+    }
     PacketChannel datagrams =
         channel.isSourceValidated() && !search.isFirstRound() && getPriority() == DialPriority.HIGH
             ? findCheaperDatagramChannel(channel)
@@ -181,9 +185,12 @@ final class Dial implements ChannelSearch.Owner {
   /** The first answer may be three times as large as these packets. */
   private int countPaddedPackets() {
     return switch (getPriority()) {
-      case BULK, HIGH -> 14; // 48 KB even if one packet is lost
-      case NORMAL -> 4; // The peer's frontier and a few commits
-      case LOW, IDLE -> 2;
+      case BULK -> 14; // 48 KB even if one packet is lost
+      // After a network change, the peer cannot know this address from an earlier session.
+      case HIGH -> context.policy().followsNetworkChange(context.getNowMicros()) ? 14 : 4;
+      case NORMAL -> 4; // The peer's frontier and some dozen commits
+      case LOW -> 2;
+      case IDLE -> 0;
     };
   }
 
@@ -207,6 +214,10 @@ final class Dial implements ChannelSearch.Owner {
 
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
+    if (PacketCodec.isPresenceAnswer(packet) && search.tryMarkPresent(channel)) {
+      sendFlight(channel);
+      return;
+    }
     ByteString response = PacketCodec.readResponse(packet);
     if (response == null || writer == null) {
       return;

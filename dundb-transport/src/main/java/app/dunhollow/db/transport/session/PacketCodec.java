@@ -31,6 +31,7 @@ final class PacketCodec {
   static final long MAX_PACKET_COUNT = 1L << 26;
 
   private static final int MAX_NUMBER_BYTES = 4;
+  private static final int PRESENCE_PROBE_BYTES = 16;
 
   record Decoded(long number, Packet packet) {}
 
@@ -67,6 +68,18 @@ final class PacketCodec {
 
   static byte[] createReset(long id) {
     return createHeader(RESET, id);
+  }
+
+  /**
+   * Returns a packet of no session. Any machine answers it with a reset, and it is long enough for
+   * a relay's refusal.
+   */
+  static byte[] createPresenceProbe() {
+    return Arrays.copyOf(new byte[] {FROM_INITIATOR}, PRESENCE_PROBE_BYTES);
+  }
+
+  static boolean isPresenceAnswer(byte[] packet) {
+    return hasHeader(packet, RESET) && readId(packet) == 0;
   }
 
   /** Returns the second Noise message in {@code packet}, or null if it has none. */

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.session;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.path.PathSet;
@@ -25,6 +26,9 @@ final class PacketExchange {
 
   /** The fields of a {@link Packet} with a repair symbol, besides the largest segment. */
   private static final int PAYLOAD_OVERHEAD_BYTES = 42;
+
+  /** The other fields of a {@link Packet} with padding. */
+  private static final int PROBE_OVERHEAD_BYTES = 24;
 
   /** What a session keeps outside of the quota for unauthorized peers, in each direction. */
   private static final int UNAUTHORIZED_SEGMENT_COUNT = 16;
@@ -142,6 +146,9 @@ final class PacketExchange {
       if (!sender.canSend(path, nowMicros)) {
         return sender.getSendMicros();
       }
+      if (sender.pollSizeProbe(path, nowMicros)) {
+        sendSizeProbe(path, nowMicros);
+      }
       streams.setLookaheadBytes(2 * sender.getWindowBytes());
       int maxSegmentBytes =
           codec.getMaxPlaintextBytes()
@@ -198,6 +205,17 @@ final class PacketExchange {
                 .setPing(true)
                 .setParallel(paths.announcesParallelPaths(path)),
             path.isActive(),
+            nowMicros));
+  }
+
+  /** The payloads that follow show its loss, so that it causes no timeout. */
+  private void sendSizeProbe(NetworkPath path, long nowMicros) {
+    ByteString padding = Bytes.wrap(new byte[codec.getMaxPlaintextBytes() - PROBE_OVERHEAD_BYTES]);
+    path.sendPacket(
+        encodePacket(
+            path,
+            Packet.newBuilder().setPing(true).setMore(true).setPadding(padding),
+            true,
             nowMicros));
   }
 

@@ -2,9 +2,13 @@ package app.dunhollow.db.transport.virtual;
 
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.transport.packet.PacketListener;
+import app.dunhollow.db.transport.wire.Response;
 import org.jspecify.annotations.Nullable;
 
-/** A connected UDP socket. A target without a process answers as a closed port does. */
+/**
+ * A connected UDP socket. A target without a process answers as a closed port does. For one without
+ * power, its relays refuse once they have forgotten it.
+ */
 final class VirtualDatagramChannel extends VirtualChannel {
   private final boolean resolved;
 
@@ -44,6 +48,12 @@ final class VirtualDatagramChannel extends VirtualChannel {
         remote = new Accepted();
       }
       remote.deliverPacket(packet);
+    } else if (address.isRelayed()
+        && network.isRelayRunning(address)
+        && target.hasExpiredRegistration()) {
+      byte[] refusal =
+          Response.newBuilder().setRefusal("The machine is not registered").build().toByteArray();
+      network.getLink(target, owner).sendDatagram(refusal.length, () -> deliverPacket(refusal));
     } else if (!target.isPoweredOff()) {
       network.getLink(target, owner).sendDatagram(0, () -> terminate("Connection refused"));
     }

@@ -16,6 +16,7 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.PacketNetwork;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.path.DialPolicy;
+import app.dunhollow.db.transport.relay.RelayPackets;
 import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ public final class VirtualTransport implements PacketNetwork {
   private Object publicHost = this;
   private boolean directlyReachable = true;
   private boolean poweredOff;
+  private long powerOffMillis;
   private long processNumber;
   private long dialCount;
 
@@ -149,6 +151,7 @@ public final class VirtualTransport implements PacketNetwork {
   /** Ends the process silently: peers get no answer at all. */
   public void powerOff() {
     poweredOff = true;
+    powerOffMillis = network.getScheduler().getMonotonicMillis();
     stopProcess();
   }
 
@@ -209,6 +212,12 @@ public final class VirtualTransport implements PacketNetwork {
 
   boolean isPoweredOff() {
     return poweredOff;
+  }
+
+  boolean hasExpiredRegistration() {
+    return poweredOff
+        && network.getScheduler().getMonotonicMillis() - powerOffMillis
+            > RelayPackets.IDLE_TIMEOUT_MILLIS;
   }
 
   boolean isDirectlyReachable() {

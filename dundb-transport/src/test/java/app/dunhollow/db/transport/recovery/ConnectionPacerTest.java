@@ -53,7 +53,8 @@ class ConnectionPacerTest {
     while (pacer.canSend(nowMicros)) {
       pacer.recordSent(PACKET_BYTES, false, nowMicros);
       packets.add(
-          new SentPacket(packets.size(), nowMicros, PACKET_BYTES, null, 0, 1, false, 0, false));
+          new SentPacket(
+              packets.size(), nowMicros, PACKET_BYTES, null, 0, 1, false, 0, false, false));
     }
     return packets;
   }
