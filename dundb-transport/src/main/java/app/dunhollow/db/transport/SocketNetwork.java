@@ -147,6 +147,10 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
     return server;
   }
 
+  long countUnsentBytes() {
+    return sendBudget.getTotalBytes();
+  }
+
   void notifyModeChanged() {
     registrations.notifyModeChanged();
   }

@@ -9,6 +9,7 @@ import app.dunhollow.db.transport.discovery.LanDiscovery;
 import app.dunhollow.db.transport.noise.NoiseHandshaker;
 import app.dunhollow.db.transport.packet.PacketNetwork;
 import app.dunhollow.db.transport.path.DialPolicy;
+import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.Proxy;
@@ -62,6 +63,16 @@ public final class SocketTransport implements AutoCloseable {
   public @Nullable Address getListenAddress() {
     SocketServer server = sockets.getServer();
     return server == null ? null : server.getAddress();
+  }
+
+  /** Returns the memory of the messages and the TCP packets that wait to be sent. */
+  public long countUnsentBytes() {
+    return sessions.countUnsentBytes() + sockets.countUnsentBytes();
+  }
+
+  /** See {@link HandshakeQueue#getDelayMillis}. */
+  public long getHandshakeDelayMillis() {
+    return threads.getHandshakeQueue().getDelayMillis();
   }
 
   /** Announces the listen address by mDNS, and looks for the peers there. Call it at most once. */

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.rig.groupbench.TrafficLedger.Purpose;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.noise.PacketCipher;
+import app.dunhollow.db.transport.wire.Initiation;
 import app.dunhollow.db.transport.wire.Packet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -69,15 +70,16 @@ record CountingHandshaker(Handshaker handshaker, TrafficLedger ledger) implement
     }
 
     @Override
-    public void encryptPacket(long number, byte[] plaintext, byte[] packet, int offset) {
+    public void encryptPacket(long number, byte[] packet, int offset) {
       try {
         ledger.addBytes(
-            classifyPacket(Packet.parseFrom(plaintext)),
+            classifyPacket(
+                Packet.parser().parseFrom(packet, offset, packet.length - offset - TAG_BYTES)),
             (long) packet.length + TrafficLedger.PACKET_OVERHEAD_BYTES);
       } catch (InvalidProtocolBufferException e) {
         throw new UncheckedIOException(e);
       }
-      cipher.encryptPacket(number, plaintext, packet, offset);
+      cipher.encryptPacket(number, packet, offset);
     }
 
     @Override

@@ -63,7 +63,8 @@ interface NoiseVariant {
     @Override
     public ByteString transferFrame(ByteString frame) throws IOException {
       byte[] packet = new byte[frame.size() + PacketCipher.TAG_BYTES];
-      sender.encryptPacket(packetNumber, frame.toByteArray(), packet, 0);
+      frame.copyTo(packet, 0);
+      sender.encryptPacket(packetNumber, packet, 0);
       return Bytes.wrap(receiver.decryptPacket(packetNumber++, packet, 0));
     }
   }

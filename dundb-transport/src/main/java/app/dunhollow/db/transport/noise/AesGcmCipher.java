@@ -2,26 +2,21 @@ package app.dunhollow.db.transport.noise;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.core.crypto.SymmetricKey;
 import com.southernstorm.noise.protocol.CipherState;
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import javax.crypto.BadPaddingException;
 import javax.crypto.Cipher;
 import javax.crypto.IllegalBlockSizeException;
 import javax.crypto.ShortBufferException;
-import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
-/** Adapts the platform's AES-GCM, which uses the processor's AES instructions, to noise-java. */
+/** Adapts {@link AesGcm}, which uses the processor's AES instructions, to noise-java. */
 final class AesGcmCipher implements CipherState {
-  static final int TAG_BYTES = 16;
+  private static final int TAG_BYTES = AesGcm.TAG_BYTES;
 
   private static final int KEY_BYTES = 32;
-  private static final int NONCE_BYTES = 12;
 
-  private final Cipher cipher = SymmetricKey.createCipher();
   private @Nullable SecretKeySpec key;
   private long nonce;
 
@@ -62,13 +57,21 @@ final class AesGcmCipher implements CipherState {
     }
   }
 
+  SecretKeySpec getKey() {
+    return requireNonNull(key);
+  }
+
   /** In the IK pattern every payload is encrypted, so a key is always present here. */
   private Cipher startMessage(int mode, byte @Nullable [] associatedData) {
-    byte[] encodedNonce = ByteBuffer.allocate(NONCE_BYTES).putInt(0).putLong(nonce).array();
+    long number = nonce;
     nonce = Math.addExact(nonce, 1);
+    Cipher cipher;
     try {
-      cipher.init(
-          mode, requireNonNull(key), new GCMParameterSpec(TAG_BYTES * Byte.SIZE, encodedNonce));
+      AesGcm ciphers = AesGcm.getCurrent();
+      cipher =
+          mode == Cipher.ENCRYPT_MODE
+              ? ciphers.startEncryption(getKey(), number)
+              : ciphers.startDecryption(getKey(), number);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("The AES-GCM provider refused a key or nonce", e);
     }

@@ -4,40 +4,48 @@ import com.southernstorm.noise.protocol.CipherStatePair;
 import com.southernstorm.noise.protocol.HandshakeState;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
-import javax.crypto.ShortBufferException;
+import javax.crypto.BadPaddingException;
+import javax.crypto.spec.SecretKeySpec;
 
-/** The two cipher states of a completed Noise handshake. */
+/** The two keys of a completed Noise handshake. */
 final class NoiseCipher implements PacketCipher {
-
-  private final CipherStatePair ciphers;
+  private final SecretKeySpec sendKey;
+  private final SecretKeySpec receiveKey;
 
   /** Takes the keys of a completed {@code handshake}, and erases its other secrets. */
   NoiseCipher(HandshakeState handshake) {
-    ciphers = handshake.split();
+    CipherStatePair ciphers = handshake.split();
+    sendKey = ((AesGcmCipher) ciphers.getSender()).getKey();
+    receiveKey = ((AesGcmCipher) ciphers.getReceiver()).getKey();
     handshake.destroy();
   }
 
   @Override
-  public void encryptPacket(long number, byte[] plaintext, byte[] packet, int offset) {
-    ciphers.getSender().setNonce(number);
+  public void encryptPacket(long number, byte[] packet, int offset) {
     try {
-      ciphers.getSender().encryptWithAd(null, plaintext, 0, packet, offset, plaintext.length);
-    } catch (ShortBufferException e) {
-      throw new IllegalStateException("Ciphertext exceeds " + packet.length + " bytes", e);
+      AesGcm.getCurrent()
+          .startEncryption(sendKey, number)
+          .doFinal(packet, offset, packet.length - offset - TAG_BYTES, packet, offset);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Cannot encrypt a packet of " + packet.length + " bytes", e);
     }
   }
 
   @Override
   public byte[] decryptPacket(long number, byte[] packet, int offset) throws ProtocolException {
-    byte[] plaintext = new byte[Math.max(0, packet.length - offset - TAG_BYTES)];
-    ciphers.getReceiver().setNonce(number);
     try {
-      ciphers
-          .getReceiver()
-          .decryptWithAd(null, packet, offset, plaintext, 0, packet.length - offset);
+      if (packet.length - offset >= TAG_BYTES) {
+        byte[] plaintext = new byte[packet.length - offset - TAG_BYTES];
+        AesGcm.getCurrent()
+            .startDecryption(receiveKey, number)
+            .doFinal(packet, offset, packet.length - offset, plaintext, 0);
+        return plaintext;
+      }
+    } catch (BadPaddingException e) {
+      // Reported below.
     } catch (GeneralSecurityException e) {
-      throw new ProtocolException("A packet of " + packet.length + " bytes failed authentication");
+      throw new IllegalStateException("Cannot decrypt a packet of " + packet.length + " bytes", e);
     }
-    return plaintext;
+    throw new ProtocolException("A packet of " + packet.length + " bytes failed authentication");
   }
 }

@@ -3,7 +3,6 @@ package app.dunhollow.db.transport.noise;
 import app.dunhollow.db.core.crypto.AgreementKeys;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.crypto.SymmetricKey;
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.wire.Initiation;
@@ -21,8 +20,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 import javax.crypto.ShortBufferException;
+import org.jspecify.annotations.Nullable;
 
 /** The Noise IK handshake. */
 public final class NoiseHandshaker implements Handshaker {
@@ -47,7 +46,7 @@ public final class NoiseHandshaker implements Handshaker {
     this.random = random;
     aliases.forEach(alias -> aliasHandshakers.add(new NoiseHandshaker(alias, random)));
     localId = identity.getId();
-    staticKey = new X25519KeyPair(random::nextBytes);
+    staticKey = new X25519KeyPair(random, null);
     staticKey.setPrivateKey(AgreementKeys.derivePrivateKey(identity), 0);
   }
 
@@ -79,8 +78,7 @@ public final class NoiseHandshaker implements Handshaker {
   }
 
   private Acceptance readInitiation(ByteString message, boolean forAlias) throws IOException {
-    HandshakeState handshake =
-        createHandshake(HandshakeState.RESPONDER, localId, random::nextBytes);
+    HandshakeState handshake = createHandshake(HandshakeState.RESPONDER, localId, null);
     handshake.start();
     InitiatorPayload payload = InitiatorPayload.parseFrom(readMessage(handshake, message));
     MachineId peer = authenticatePeer(payload.getMachineId(), handshake.getRemotePublicKey());
@@ -97,8 +95,9 @@ public final class NoiseHandshaker implements Handshaker {
 
   /** The prologue names the responder, because two Ed25519 keys share each X25519 key. */
   private HandshakeState createHandshake(
-      int role, MachineId responder, Consumer<byte[]> keyGenerator) {
-    HandshakeState handshake = NoisePrimitives.createHandshake(role, staticKey, keyGenerator);
+      int role, MachineId responder, @Nullable X25519KeyPair ephemeralKey) {
+    HandshakeState handshake =
+        NoisePrimitives.createHandshake(role, staticKey, new X25519KeyPair(random, ephemeralKey));
     byte[] prologue = PROLOGUE_PREFIX.concat(responder.bytes()).toByteArray();
     handshake.setPrologue(prologue, 0, prologue.length);
     return handshake;
@@ -140,7 +139,7 @@ public final class NoiseHandshaker implements Handshaker {
   }
 
   private final class NoiseInitiation implements Initiation {
-    private final ByteString ephemeralKey = Bytes.generateRandom(random, AgreementKeys.LENGTH);
+    private final X25519KeyPair ephemeralKey = new X25519KeyPair(random, null);
     private final MachineId peer;
     private final InitiatorPayload request;
     private HandshakeState handshake;
@@ -149,13 +148,13 @@ public final class NoiseHandshaker implements Handshaker {
     NoiseInitiation(MachineId peer, InitiatorPayload request) throws ProtocolException {
       this.peer = peer;
       this.request = request;
+      ephemeralKey.generateKeyPair();
       startHandshake();
     }
 
     /** Every call yields the same message, so no key and nonce ever encrypt two plaintexts. */
     private void startHandshake() throws ProtocolException {
-      handshake =
-          createHandshake(HandshakeState.INITIATOR, peer, key -> ephemeralKey.copyTo(key, 0));
+      handshake = createHandshake(HandshakeState.INITIATOR, peer, ephemeralKey);
       handshake.getRemotePublicKey().setPublicKey(AgreementKeys.derivePublicKey(peer), 0);
       handshake.start();
       message = writeMessage(handshake, request);

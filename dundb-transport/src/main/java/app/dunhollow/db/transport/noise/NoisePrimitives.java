@@ -3,7 +3,6 @@ package app.dunhollow.db.transport.noise;
 import com.southernstorm.noise.protocol.HandshakeState;
 import java.lang.reflect.Field;
 import java.security.NoSuchAlgorithmException;
-import java.util.function.Consumer;
 
 /**
  * Creates handshakes of the noise-java library that use BouncyCastle's X25519 and the platform's
@@ -22,15 +21,18 @@ final class NoisePrimitives {
 
   private NoisePrimitives() {}
 
-  /** Creates a handshake for {@code role} whose ephemeral key comes from {@code keyGenerator}. */
+  /**
+   * Creates a handshake for {@code role} that owns {@code ephemeralKey}, and a copy of {@code
+   * staticKey}.
+   */
   static HandshakeState createHandshake(
-      int role, X25519KeyPair staticKey, Consumer<byte[]> keyGenerator) {
+      int role, X25519KeyPair staticKey, X25519KeyPair ephemeralKey) {
     try {
       HandshakeState handshake = new HandshakeState(PROTOCOL_NAME, role);
       CIPHER.set(SYMMETRIC_STATE.get(handshake), new AesGcmCipher());
-      STATIC_KEY.set(handshake, new X25519KeyPair(keyGenerator));
-      EPHEMERAL_KEY.set(handshake, new X25519KeyPair(keyGenerator));
-      handshake.getLocalKeyPair().copyFrom(staticKey);
+      STATIC_KEY.set(handshake, staticKey.createCopy());
+      EPHEMERAL_KEY.set(handshake, ephemeralKey);
+
       return handshake;
     } catch (NoSuchAlgorithmException | IllegalAccessException e) {
       throw new IllegalStateException("Cannot create a handshake for " + PROTOCOL_NAME, e);

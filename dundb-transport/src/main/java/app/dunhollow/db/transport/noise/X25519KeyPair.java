@@ -3,7 +3,8 @@ package app.dunhollow.db.transport.noise;
 import app.dunhollow.db.core.crypto.AgreementKeys;
 import com.southernstorm.noise.protocol.DHState;
 import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
 
 /** Adapts X25519 to noise-java. */
 final class X25519KeyPair implements DHState {
@@ -11,13 +12,23 @@ final class X25519KeyPair implements DHState {
 
   private final byte[] privateKey = new byte[AgreementKeys.LENGTH];
   private final byte[] publicKey = new byte[AgreementKeys.LENGTH];
-  private final Consumer<byte[]> keyGenerator;
+  private final Random random;
+  private final @Nullable X25519KeyPair presetPair;
   private boolean hasPrivateKey;
   private boolean hasPublicKey;
 
-  /** {@code keyGenerator} fills an array with the private key of {@link #generateKeyPair}. */
-  X25519KeyPair(Consumer<byte[]> keyGenerator) {
-    this.keyGenerator = keyGenerator;
+  /**
+   * {@link #generateKeyPair} copies {@code presetPair}, or without one draws from {@code random}.
+   */
+  X25519KeyPair(Random random, @Nullable X25519KeyPair presetPair) {
+    this.random = random;
+    this.presetPair = presetPair;
+  }
+
+  X25519KeyPair createCopy() {
+    X25519KeyPair copy = new X25519KeyPair(random, null);
+    copy.copyFrom(this);
+    return copy;
   }
 
   /** Throws {@link IllegalArgumentException} for a key of small order, which anyone could use. */
@@ -35,8 +46,13 @@ final class X25519KeyPair implements DHState {
 
   @Override
   public void generateKeyPair() {
-    keyGenerator.accept(privateKey);
-    setPrivateKey(privateKey, 0);
+    if (presetPair != null) {
+      copyFrom(presetPair);
+      return;
+    }
+    agreement.generateKeyPair(random, privateKey, publicKey);
+    hasPrivateKey = true;
+    hasPublicKey = true;
   }
 
   @Override

@@ -19,7 +19,8 @@ public final class ValidatedAddresses {
   /** What a padded flight allows. */
   private static final int ALLOWANCE_BYTES = 48_000;
 
-  private static final int MAX_ENTRY_COUNT = 32_768;
+  /** After an outage, all sessions of a host return at once. */
+  private static final int MAX_ENTRY_COUNT = 250_000;
 
   private record Entry(Object remoteHost, long expiryMicros) {}
 

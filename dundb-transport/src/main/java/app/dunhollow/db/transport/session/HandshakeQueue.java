@@ -41,6 +41,13 @@ public final class HandshakeQueue {
     return requests.size();
   }
 
+  /** Returns how long the oldest request has waited. */
+  public synchronized long getDelayMillis() {
+    return requests.isEmpty()
+        ? 0
+        : clock.getMonotonicMillis() - requests.getFirst().arrivalMillis();
+  }
+
   /** The other half is for the sockets that are accepted and have not sent their requests yet. */
   public synchronized boolean isHalfFull() {
     return availableBytes < capacityBytes / 2;

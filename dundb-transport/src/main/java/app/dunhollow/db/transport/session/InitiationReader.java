@@ -8,15 +8,16 @@ import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.wire.FirstFlight;
 import app.dunhollow.db.transport.wire.Initiation;
 import app.dunhollow.db.transport.wire.Request;
+import app.dunhollow.db.transport.wire.Response;
 import app.dunhollow.db.transport.wire.Segment;
 import app.dunhollow.db.transport.wire.StreamFrame;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.ProtocolException;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,15 @@ final class InitiationReader {
   private static final int MAX_INCOMPLETE_COUNT = 2_048;
 
   private static final int MAX_CHANNEL_COUNT = 8;
+  private static final int MAX_SESSION_COUNT = 250_000;
+
+  /**
+   * Well below the time after which a dialer takes the silence for a firewall, and opens
+   * connections.
+   */
+  private static final long MAX_SILENT_QUEUE_MILLIS = 10;
+
+  private static final byte[] QUEUED_NOTICE = {Response.QUEUED_FIELD_NUMBER << 3, 1};
 
   /** An authenticated first flight. The network can replay it. */
   record Accepted(
@@ -50,13 +60,23 @@ final class InitiationReader {
   private final SessionContext context;
   private final HandshakeQueue queue;
   private final Consumer<Accepted> createSession;
+
+  /** Guarded by this. Most flights have one part, and never take that lock. */
   private final Map<FlightKey, Flight> incompleteFlights = new LinkedHashMap<>();
-  private final Map<Long, Flight> queuedFlights = new HashMap<>();
+
+  /** A flight changes only within the map's {@code compute} methods. */
+  private final Map<Long, Flight> queuedFlights = new ConcurrentHashMap<>();
+
+  private volatile @Nullable HandshakeAdmission admission;
 
   InitiationReader(SessionContext context, HandshakeQueue queue, Consumer<Accepted> createSession) {
     this.context = context;
     this.queue = queue;
     this.createSession = createSession;
+  }
+
+  void setAdmission(HandshakeAdmission newAdmission) {
+    admission = newAdmission;
   }
 
   /** Handles {@code packet}, which is a {@link Request}. */
@@ -66,18 +86,17 @@ final class InitiationReader {
       if (!request.hasInitiation()) {
         throw new ProtocolException(NOT_A_RELAY);
       }
-      Session session = addPart(channel, packet, request.getInitiation());
-      if (session != null) {
-        session.receiveInitiation(channel, packet.length);
-      }
+      receivePart(channel, packet, request.getInitiation());
     } catch (IOException e) {
       refuseRequest(channel, packet, Failures.describeFailure(e));
     }
   }
 
   /** Forgets the flight of a dial that its initiator has abandoned. */
-  synchronized void cancelDial(long dialId, PacketChannel channel) {
-    incompleteFlights.remove(new FlightKey(dialId, channel));
+  void cancelDial(long dialId, PacketChannel channel) {
+    synchronized (this) {
+      incompleteFlights.remove(new FlightKey(dialId, channel));
+    }
     queuedFlights.computeIfPresent(
         dialId,
         (id, flight) -> {
@@ -86,9 +105,8 @@ final class InitiationReader {
         });
   }
 
-  /** Returns the session that the flight of {@code part} has already started, if any. */
-  private synchronized @Nullable Session addPart(
-      PacketChannel channel, byte[] packet, Initiation part) throws ProtocolException {
+  private void receivePart(PacketChannel channel, byte[] packet, Initiation part)
+      throws ProtocolException {
     int partCount = part.getPartCount();
     if (partCount > InitiationWriter.MAX_PART_COUNT
         || part.getPartIndex() < 0
@@ -103,19 +121,53 @@ final class InitiationReader {
               + packet.length
               + " bytes");
     }
-    long dialId = part.getDialId();
-    Flight flight = queuedFlights.get(dialId);
-    if (flight != null) {
-      countBytes(flight, channel, packet.length);
-      return null;
+    if (tryAddToStartedFlight(part.getDialId(), channel, packet.length)) {
+      return;
     }
+    Flight flight =
+        partCount == 1
+            ? addPart(new Flight(), channel, packet, part)
+            : addIncompletePart(channel, packet, part);
+    if (flight != null && flight.parts.size() == partCount) {
+      queueFlight(flight, channel, packet, part);
+    }
+  }
+
+  /** Returns false unless the handshake of {@code dialId} is queued or computed. */
+  private boolean tryAddToStartedFlight(long dialId, PacketChannel channel, int byteCount) {
+    if (queuedFlights.computeIfPresent(
+            dialId, (id, flight) -> countBytes(flight, channel, byteCount))
+        != null) {
+      return true;
+    }
+    Session session = findStartedSession(dialId);
+    if (session != null) {
+      session.receiveInitiation(channel, byteCount);
+    }
+    return session != null;
+  }
+
+  private @Nullable Session findStartedSession(long dialId) {
     Session session = context.acceptedSessions().findSession(dialId);
-    if (session != null && session.acceptsInitiation()) {
-      return session;
+    return session != null && session.acceptsInitiation() ? session : null;
+  }
+
+  /** Returns the flight if {@code part} completes it. */
+  private synchronized @Nullable Flight addIncompletePart(
+      PacketChannel channel, byte[] packet, Initiation part) {
+    FlightKey key = new FlightKey(part.getDialId(), channel);
+    Flight flight = incompleteFlights.computeIfAbsent(key, unused -> new Flight());
+    if (addPart(flight, channel, packet, part).parts.size() == part.getPartCount()) {
+      return incompleteFlights.remove(key);
     }
-    FlightKey key = new FlightKey(dialId, channel);
-    flight = incompleteFlights.computeIfAbsent(key, unused -> new Flight());
-    countBytes(flight, channel, packet.length);
+    if (incompleteFlights.size() > MAX_INCOMPLETE_COUNT) {
+      incompleteFlights.remove(incompleteFlights.keySet().iterator().next());
+    }
+    return null;
+  }
+
+  private static Flight addPart(
+      Flight flight, PacketChannel channel, byte[] packet, Initiation part) {
     if (part.getRevision() > flight.revision) {
       flight.revision = part.getRevision();
       flight.parts.clear();
@@ -123,30 +175,51 @@ final class InitiationReader {
     if (part.getRevision() == flight.revision) {
       flight.parts.put(part.getPartIndex(), part.getPart());
     }
-    if (flight.parts.size() == partCount) {
-      queuedFlights.put(dialId, incompleteFlights.remove(key));
-      ByteString bytes = ByteString.copyFrom(flight.parts.values());
-      queue.addHandshake(
-          bytes.size(),
-          () -> acceptFlight(part, bytes, channel, packet),
-          () -> refuseOverload(dialId, channel, packet));
-    } else if (incompleteFlights.size() > MAX_INCOMPLETE_COUNT) {
-      incompleteFlights.remove(incompleteFlights.keySet().iterator().next());
+    return countBytes(flight, channel, packet.length);
+  }
+
+  /** Every handshake passes this method before its key agreement, whatever its protocol. */
+  private void queueFlight(
+      Flight flight, PacketChannel channel, byte[] packet, Initiation lastPart) {
+    long delayMillis = queue.getDelayMillis();
+    HandshakeAdmission controller = admission;
+    if (context.acceptedSessions().getSessionCount() >= MAX_SESSION_COUNT) {
+      Requests.refuseRequest(channel, packet, "The machine has too many sessions");
+      return;
     }
-    return null;
+    if (controller != null && !controller.admitHandshake(channel, delayMillis)) {
+      refuseRequest(channel, packet, "The machine is overloaded; retry later");
+      return;
+    }
+    long dialId = lastPart.getDialId();
+    ByteString bytes = ByteString.copyFrom(flight.parts.values());
+    // Another thread may have queued the same flight, and even started its session.
+    if (!flight.equals(
+        queuedFlights.computeIfAbsent(
+            dialId, id -> findStartedSession(id) == null ? flight : null))) {
+      tryAddToStartedFlight(dialId, channel, packet.length);
+      return;
+    }
+    if (delayMillis > MAX_SILENT_QUEUE_MILLIS && !channel.isSourceValidated()) {
+      channel.sendPacket(QUEUED_NOTICE);
+    }
+    queue.addHandshake(
+        bytes.size(),
+        () -> acceptFlight(lastPart, bytes, channel, packet),
+        () -> refuseOverload(dialId, channel, packet));
   }
 
   private void acceptFlight(
       Initiation lastPart, ByteString bytes, PacketChannel channel, byte[] packet) {
     long dialId = lastPart.getDialId();
     try {
-      if (isQueued(dialId)) {
+      if (queuedFlights.containsKey(dialId)) {
         createSession.accept(computeHandshake(lastPart, FirstFlight.parseFrom(bytes)));
       }
     } catch (IOException e) {
       refuseRequest(channel, packet, Failures.describeFailure(e));
     } finally {
-      Flight flight = removeQueued(dialId);
+      Flight flight = queuedFlights.remove(dialId);
       Session session = context.acceptedSessions().findSession(dialId);
       if (flight != null && session != null) {
         flight.bytesByChannel.forEach(session::receiveInitiation);
@@ -182,23 +255,16 @@ final class InitiationReader {
         .scheduler()
         .execute(
             () -> {
-              removeQueued(dialId);
+              queuedFlights.remove(dialId);
               refuseRequest(channel, packet, "The handshake queue is full; retry later");
             });
   }
 
-  private synchronized boolean isQueued(long dialId) {
-    return queuedFlights.containsKey(dialId);
-  }
-
-  private synchronized @Nullable Flight removeQueued(long dialId) {
-    return queuedFlights.remove(dialId);
-  }
-
-  private static void countBytes(Flight flight, PacketChannel channel, int byteCount) {
+  private static Flight countBytes(Flight flight, PacketChannel channel, int byteCount) {
     if (flight.bytesByChannel.size() < MAX_CHANNEL_COUNT) {
       flight.bytesByChannel.merge(channel, byteCount, Integer::sum);
     }
+    return flight;
   }
 
   private static void refuseRequest(PacketChannel channel, byte[] packet, String reason) {

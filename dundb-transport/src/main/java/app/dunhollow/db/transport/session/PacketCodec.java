@@ -114,17 +114,20 @@ final class PacketCodec {
 
   byte[] encodePacket(Packet packet) {
     long number = sentCount++;
-    byte[] plaintext = packet.toByteArray();
+    int plaintextBytes = packet.getSerializedSize();
     int numberBytes = CodedOutputStream.computeUInt64SizeNoTag(number);
     byte[] encoded =
         Arrays.copyOf(
-            header, header.length + numberBytes + plaintext.length + PacketCipher.TAG_BYTES);
+            header, header.length + numberBytes + plaintextBytes + PacketCipher.TAG_BYTES);
     try {
-      CodedOutputStream.newInstance(encoded, header.length, numberBytes).writeUInt64NoTag(number);
+      CodedOutputStream output =
+          CodedOutputStream.newInstance(encoded, header.length, numberBytes + plaintextBytes);
+      output.writeUInt64NoTag(number);
+      packet.writeTo(output);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    cipher.encryptPacket(number, plaintext, encoded, header.length + numberBytes);
+    cipher.encryptPacket(number, encoded, header.length + numberBytes);
     return encoded;
   }
 

@@ -153,8 +153,8 @@ final class Session implements PathFinder.Listener {
       }
       long nowMicros = context.getNowMicros();
       NetworkPath path = paths.recordHandshake(channel, byteCount);
-      context.validatedAddresses().grantAllowance(peer.id(), path, nowMicros);
       if (!path.isActive() || nowMicros - lastInitiationMicros >= FLIGHT_GAP_MICROS) {
+        context.validatedAddresses().grantAllowance(peer.id(), path, nowMicros);
         exchange.sendAck(path, nowMicros);
       }
       lastInitiationMicros = nowMicros;

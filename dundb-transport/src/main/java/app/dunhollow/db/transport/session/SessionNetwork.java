@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,7 +47,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   private static final String CLOSE_REASON = "The network was closed";
-  private static final int MAX_ACCEPTED_SESSION_COUNT = 250_000;
 
   /** The most that an unauthorized session occupies besides its part of the shared quota. */
   static final int UNAUTHORIZED_SESSION_BYTES = 100 * 1024;
@@ -57,6 +57,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   private record PeerKey(MachineId peer, boolean forAlias) {}
 
   private final ConcurrentHashMap<PeerKey, PeerSessions> peers = new ConcurrentHashMap<>();
+  private final LongAdder unsentBytes = new LongAdder();
   private final SessionContext context;
   private final InitiationReader initiations;
   private final BufferBudget unauthorizedSessions;
@@ -176,6 +177,18 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
         && peers.values().stream().anyMatch(PeerSessions::isDialing);
   }
 
+  /** Makes {@code admission} decide on each later handshake that another machine starts. */
+  public void setHandshakeAdmission(HandshakeAdmission admission) {
+    initiations.setAdmission(admission);
+  }
+
+  /**
+   * Returns the size of the messages that the streams have queued, and no packet has carried yet.
+   */
+  public long countUnsentBytes() {
+    return unsentBytes.sum();
+  }
+
   public int countSessions() {
     return peers.values().stream().mapToInt(sessions -> sessions.getSessions().size()).sum();
   }
@@ -256,7 +269,10 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   private PeerSessions createPeer(PeerKey key) {
     PeerContext peer =
         new PeerContext(
-            key.peer(), new SerialExecutor(context.getEnvironment().scheduler()), () -> acceptor);
+            key.peer(),
+            new SerialExecutor(context.getEnvironment().scheduler()),
+            () -> acceptor,
+            unsentBytes);
     return new PeerSessions(context, peer, unused -> peers.remove(key, unused));
   }
 
@@ -288,8 +304,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
         if (Requests.parseRefusal(packet) == null) {
           Requests.refuseRequest(channel, packet, InitiationReader.NOT_A_RELAY);
         }
-      } else if (context.acceptedSessions().getSessionCount() >= MAX_ACCEPTED_SESSION_COUNT) {
-        Requests.refuseRequest(channel, packet, "The machine has too many sessions");
+
       } else if (!closed) {
         initiations.receiveRequest(channel, packet);
       }

@@ -53,7 +53,10 @@ public final class MultiplexedStream implements PeerStream {
     this.openingMessage = openingMessage;
     this.listener = listener;
     sendQueue =
-        new SendQueue(ReceiveWindow.UNAUTHORIZED_WINDOW_BYTES, MAX_UNAUTHORIZED_MESSAGE_BYTES);
+        new SendQueue(
+            ReceiveWindow.UNAUTHORIZED_WINDOW_BYTES,
+            MAX_UNAUTHORIZED_MESSAGE_BYTES,
+            peer.unsentBytes());
     receiveWindow = new ReceiveWindow(true);
   }
 
@@ -63,7 +66,7 @@ public final class MultiplexedStream implements PeerStream {
     this.id = id;
     this.multiplexer = multiplexer;
     openingMessage = null;
-    sendQueue = new SendQueue(ReceiveWindow.WINDOW_BYTES, MAX_MESSAGE_BYTES);
+    sendQueue = new SendQueue(ReceiveWindow.WINDOW_BYTES, MAX_MESSAGE_BYTES, peer.unsentBytes());
     receiveWindow = new ReceiveWindow(false);
   }
 
@@ -165,6 +168,7 @@ public final class MultiplexedStream implements PeerStream {
       closeRequested = true;
       if (multiplexer == null && state != State.CLOSED) {
         state = State.CLOSED;
+        sendQueue.clear();
         onCancelled.run();
       } else if (multiplexer != null) {
         multiplexer.discardIfSuspected(this);

@@ -5,6 +5,7 @@ import app.dunhollow.db.transport.wire.StreamFrame;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The outgoing messages of one stream and its credit. A message starts only while credit is
@@ -12,13 +13,16 @@ import java.util.Deque;
  */
 final class SendQueue {
 
-  private final Deque<ByteString> messages = new ArrayDeque<>();
+  private final Deque<ByteString> messages = new ArrayDeque<>(1);
+  private final LongAdder machineBytes;
   private long creditBytes;
   private long queuedBytes;
   private int maxMessageBytes;
   private int headOffset;
 
-  SendQueue(int windowBytes, int maxMessageBytes) {
+  /** {@code machineBytes} follows {@link #getQueuedBytes}. */
+  SendQueue(int windowBytes, int maxMessageBytes, LongAdder machineBytes) {
+    this.machineBytes = machineBytes;
     this.creditBytes = windowBytes;
     this.maxMessageBytes = maxMessageBytes;
   }
@@ -26,13 +30,13 @@ final class SendQueue {
   /** Queues {@code message} before all others. It consumes no credit. */
   void addOpeningMessage(ByteString message) {
     messages.addFirst(message);
-    queuedBytes += ReceiveWindow.getCost(message.size());
+    addQueuedBytes(ReceiveWindow.getCost(message.size()));
     creditBytes += ReceiveWindow.getCost(message.size());
   }
 
   void addMessage(ByteString message) {
     messages.add(message);
-    queuedBytes += ReceiveWindow.getCost(message.size());
+    addQueuedBytes(ReceiveWindow.getCost(message.size()));
   }
 
   void addCredit(long byteCount) {
@@ -69,12 +73,18 @@ final class SendQueue {
       frame.setEndOfMessage(true);
       messages.removeFirst();
       headOffset = 0;
-      queuedBytes -= ReceiveWindow.getCost(message.size());
+      addQueuedBytes(-ReceiveWindow.getCost(message.size()));
       creditBytes -= ReceiveWindow.getCost(message.size());
     }
   }
 
   void clear() {
     messages.clear();
+    addQueuedBytes(-queuedBytes);
+  }
+
+  private void addQueuedBytes(long byteCount) {
+    queuedBytes += byteCount;
+    machineBytes.add(byteCount);
   }
 }

@@ -74,9 +74,8 @@ public record PlaintextHandshaker(MachineId localId, Random random) implements H
   /** Appends a constant of its session, so that it refuses the packets of any other. */
   private record TaggingCipher(ByteString tag) implements PacketCipher {
     @Override
-    public void encryptPacket(long number, byte[] plaintext, byte[] packet, int offset) {
-      System.arraycopy(plaintext, 0, packet, offset, plaintext.length);
-      tag.copyTo(packet, offset + plaintext.length);
+    public void encryptPacket(long number, byte[] packet, int offset) {
+      tag.copyTo(packet, packet.length - TAG_BYTES);
     }
 
     @Override

@@ -156,7 +156,8 @@ class HandshakerTest {
 
   private static byte[] encryptFrame(PacketCipher cipher, long number) {
     byte[] packet = new byte[FRAME.size() + PacketCipher.TAG_BYTES];
-    cipher.encryptPacket(number, FRAME.toByteArray(), packet, 0);
+    FRAME.copyTo(packet, 0);
+    cipher.encryptPacket(number, packet, 0);
     return packet;
   }
 
