@@ -34,7 +34,7 @@ public abstract class ServerCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws Exception {
-    NativeX25519.installInBackground();
+    NativeCrypto.installInBackground();
     try {
       String addresses = start();
       // A shutdown hook could not choose the exit code without skipping the other hooks.

@@ -7,7 +7,7 @@ import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.fleetbench.device.Histogram;
 import app.dunhollow.db.rig.fleetbench.device.OperationKind;
 import app.dunhollow.db.rig.fleetbench.device.PopulationOptions;
-import app.dunhollow.db.server.command.NativeX25519;
+import app.dunhollow.db.server.command.NativeCrypto;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +79,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     checkRanges();
-    NativeX25519.installInBackground();
+    NativeCrypto.installInBackground();
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     Measurements measurements;
     try (LocalCluster cluster = LocalCluster.createTemporary(hostOptions.dataDirectory);

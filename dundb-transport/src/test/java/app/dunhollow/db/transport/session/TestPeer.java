@@ -27,6 +27,7 @@ final class TestPeer {
   SessionNetwork network;
   Consumer<RecordedStream> onAccept = stream -> stream.stream.markAuthorized();
   long clockOffsetMillis;
+  long handshakeDelayMillis;
   private final SessionFixture fixture;
 
   TestPeer(SessionFixture fixture, Identity identity, List<Address> addresses) {
@@ -57,7 +58,7 @@ final class TestPeer {
             new NoiseHandshaker(identity, fixture.random),
             packets,
             new DialPolicy(new Environment(clock, fixture.random, threads)),
-            new HandshakeQueue(threads, clock, 16 << 20),
+            new HandshakeQueue(this::startHandshake, clock, 16 << 20),
             (long) MAX_UNAUTHORIZED_SESSION_COUNT * SessionNetwork.UNAUTHORIZED_SESSION_BYTES);
     network.acceptStreams(
         (stream, opening) -> {
@@ -68,6 +69,14 @@ final class TestPeer {
           onAccept.accept(recorded);
           return recorded;
         });
+  }
+
+  private void startHandshake(Runnable task) {
+    if (handshakeDelayMillis == 0) {
+      threads.execute(task);
+    } else {
+      threads.schedule(handshakeDelayMillis, task);
+    }
   }
 
   RecordedStream open(TestPeer peer) {

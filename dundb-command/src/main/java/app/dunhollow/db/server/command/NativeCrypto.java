@@ -1,11 +1,15 @@
 package app.dunhollow.db.server.command;
 
 import app.dunhollow.db.core.runtime.DaemonThreads;
+import app.dunhollow.db.transport.noise.AesGcm;
 import app.dunhollow.db.transport.noise.X25519Agreement;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.KeyFactory;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.Provider;
+import java.util.Random;
 import javax.crypto.KeyAgreement;
 import org.conscrypt.Conscrypt;
 import org.conscrypt.XdhKeySpec;
@@ -14,16 +18,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * BoringSSL's X25519, through Conscrypt. It takes less than half the time of the portable one, and
- * needs no compilation after a restart. See journal/fleet-capacity.md.
+ * BoringSSL's X25519 and AES-GCM for the transport, through Conscrypt. An agreement takes less than
+ * half the time of the portable one, and a change of the AES key a fifth of the JDK's. Neither
+ * needs compilation after a restart. See journal/transport-event-loop.md.
  */
-public final class NativeX25519 implements X25519Agreement {
-  private static final Logger LOG = LoggerFactory.getLogger(NativeX25519.class);
+public final class NativeCrypto implements X25519Agreement {
+  private static final Logger LOG = LoggerFactory.getLogger(NativeCrypto.class);
   private static final String ALGORITHM = "XDH";
 
   private final Provider provider = Conscrypt.newProvider();
 
-  NativeX25519() {}
+  NativeCrypto() {}
 
   /** Returns at once. Handshakes use the portable implementation until the library has loaded. */
   public static void installInBackground() {
@@ -31,11 +36,29 @@ public final class NativeX25519 implements X25519Agreement {
         "dundb-native-loader",
         () -> {
           if (Conscrypt.isAvailable()) {
-            X25519Agreement.installAgreement(new NativeX25519());
+            NativeCrypto crypto = new NativeCrypto();
+            X25519Agreement.installAgreement(crypto);
+            AesGcm.installProvider(crypto.provider);
           } else {
-            LOG.info("Conscrypt cannot be loaded; handshakes use the portable X25519");
+            LOG.info("Conscrypt cannot be loaded; sessions use the portable cryptography");
           }
         });
+  }
+
+  @Override
+  public void generateKeyPair(Random random, byte[] privateKey, byte[] publicKey) {
+    try {
+      KeyPair pair = KeyPairGenerator.getInstance(ALGORITHM, provider).generateKeyPair();
+      KeyFactory keys = KeyFactory.getInstance(ALGORITHM, provider);
+      copyKey(keys.getKeySpec(pair.getPrivate(), XdhKeySpec.class), privateKey);
+      copyKey(keys.getKeySpec(pair.getPublic(), XdhKeySpec.class), publicKey);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Conscrypt cannot generate a key for " + ALGORITHM, e);
+    }
+  }
+
+  private static void copyKey(XdhKeySpec key, byte[] destination) {
+    System.arraycopy(key.getKey(), 0, destination, 0, destination.length);
   }
 
   @Override
