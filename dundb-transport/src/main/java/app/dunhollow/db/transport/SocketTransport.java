@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
  * through relays, optionally behind a proxy. Stream listeners run on the network threads.
  */
 public final class SocketTransport implements AutoCloseable {
+  /** A host's cache takes at most a hundredth of its heap. */
+  private static final int HEAP_BYTES_PER_CACHED_SECRET = 8_400;
+
+  private static final int MAX_CACHED_SECRET_COUNT = 4_000_000;
+
   private final AtomicBoolean closed = new AtomicBoolean();
   private final TransportThreads threads;
   private final MachineId localId;
@@ -42,13 +47,18 @@ public final class SocketTransport implements AutoCloseable {
     localId = builder.identity.getId();
     DialPolicy policy = new DialPolicy(Environment.forProduction(threads.getEventLoops()));
     sockets = new SocketNetwork(builder, threads, policy);
+    NoiseHandshaker handshaker =
+        new NoiseHandshaker(builder.identity, builder.aliases, policy.getEnvironment().random());
+    if (builder.workQueueDepth != null) {
+      handshaker.cacheStaticSecrets(
+          (int)
+              Math.min(
+                  Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHED_SECRET,
+                  MAX_CACHED_SECRET_COUNT));
+    }
     sessions =
         new SessionNetwork(
-            new NoiseHandshaker(
-                builder.identity, builder.aliases, policy.getEnvironment().random()),
-            builder.decorator.apply(sockets),
-            policy,
-            threads.getHandshakeQueue());
+            handshaker, builder.decorator.apply(sockets), policy, threads.getHandshakeQueue());
   }
 
   public static Builder builder(Identity identity) {
@@ -164,8 +174,8 @@ public final class SocketTransport implements AutoCloseable {
     }
 
     /**
-     * For a host: reads a UDP socket on each core, and installs an {@link AcceptThrottle} that
-     * counts {@code queueDepth} and waiting handshakes.
+     * For a host: reads a UDP socket on each core, caches key agreements, and installs an {@link
+     * AcceptThrottle} that counts {@code queueDepth} and waiting handshakes.
      */
     public Builder throttleAccepts(IntSupplier queueDepth) {
       workQueueDepth = queueDepth;

@@ -35,6 +35,7 @@ public final class NoiseHandshaker implements Handshaker {
   private final X25519KeyPair staticKey;
   private final Random random;
   private final List<NoiseHandshaker> aliasHandshakers = new ArrayList<>(0);
+  private volatile @Nullable StaticSecretCache staticSecrets;
 
   /** {@code random} yields the ephemeral keys, so it must be secure outside of tests. */
   public NoiseHandshaker(Identity identity, Random random) {
@@ -48,6 +49,11 @@ public final class NoiseHandshaker implements Handshaker {
     localId = identity.getId();
     staticKey = new X25519KeyPair(random, null);
     staticKey.setPrivateKey(AgreementKeys.derivePrivateKey(identity), 0);
+  }
+
+  /** Saves one key agreement for each of up to {@code peerCount} peers, at 84 bytes each. */
+  public void cacheStaticSecrets(int peerCount) {
+    staticSecrets = new StaticSecretCache(peerCount);
   }
 
   @Override
@@ -98,6 +104,10 @@ public final class NoiseHandshaker implements Handshaker {
       int role, MachineId responder, @Nullable X25519KeyPair ephemeralKey) {
     HandshakeState handshake =
         NoisePrimitives.createHandshake(role, staticKey, new X25519KeyPair(random, ephemeralKey));
+    StaticSecretCache cache = staticSecrets;
+    if (cache != null) {
+      ((X25519KeyPair) handshake.getLocalKeyPair()).useCache(cache, handshake.getRemotePublicKey());
+    }
     byte[] prologue = PROLOGUE_PREFIX.concat(responder.bytes()).toByteArray();
     handshake.setPrologue(prologue, 0, prologue.length);
     return handshake;

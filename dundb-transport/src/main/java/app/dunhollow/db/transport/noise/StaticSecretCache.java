@@ -1,3 +1,11 @@
+package app.dunhollow.db.transport.noise;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The agreements of one static key with the static keys of its recent peers, which are a quarter of
  * a handshake's. Each key has one slot. Thread-safe.

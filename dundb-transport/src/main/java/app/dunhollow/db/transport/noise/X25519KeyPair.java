@@ -14,6 +14,8 @@ final class X25519KeyPair implements DHState {
   private final byte[] publicKey = new byte[AgreementKeys.LENGTH];
   private final Random random;
   private final @Nullable X25519KeyPair presetPair;
+  private @Nullable StaticSecretCache cache;
+  private @Nullable DHState cachedRemote;
   private boolean hasPrivateKey;
   private boolean hasPublicKey;
 
@@ -31,12 +33,23 @@ final class X25519KeyPair implements DHState {
     return copy;
   }
 
+  /**
+   * Takes the agreement with {@code remoteStaticKey} from {@code newCache}, which is this key's.
+   */
+  void useCache(StaticSecretCache newCache, DHState remoteStaticKey) {
+    cache = newCache;
+    cachedRemote = remoteStaticKey;
+  }
+
   /** Throws {@link IllegalArgumentException} for a key of small order, which anyone could use. */
   @Override
   public void calculate(byte[] sharedKey, int offset, DHState remote) {
     byte[] remoteKey = new byte[AgreementKeys.LENGTH];
     remote.getPublicKey(remoteKey, 0);
-    byte[] secret = agreement.computeSecret(privateKey, remoteKey);
+    byte[] secret =
+        cache != null && remote.equals(cachedRemote)
+            ? computeCachedSecret(cache, remoteKey)
+            : agreement.computeSecret(privateKey, remoteKey);
     if (secret == null) {
       throw new IllegalArgumentException("The peer's X25519 key has small order");
     }
@@ -139,5 +152,16 @@ final class X25519KeyPair implements DHState {
   @Override
   public int getSharedKeyLength() {
     return AgreementKeys.LENGTH;
+  }
+
+  private byte @Nullable [] computeCachedSecret(StaticSecretCache secrets, byte[] remoteKey) {
+    byte[] secret = secrets.findSecret(remoteKey);
+    if (secret == null) {
+      secret = agreement.computeSecret(privateKey, remoteKey);
+      if (secret != null) {
+        secrets.storeSecret(remoteKey, secret);
+      }
+    }
+    return secret;
   }
 }

@@ -146,7 +146,10 @@ final class Liveness {
         Math.max(getIntervalMicros() + PING_TOLERANCE_MICROS, rtt.getTimeoutMicros());
     long healthyEndMicros = Math.min(lateMicros, lastHeardMicros + silenceMicros);
     List<NetworkPath> previousPaths = activePaths;
-    activePaths = paths.getActivePaths();
+    // Writing a reference costs the garbage collector work, even if its value stays.
+    if (!previousPaths.equals(paths.getActivePaths())) {
+      activePaths = paths.getActivePaths();
+    }
     boolean hasPath = !activePaths.isEmpty();
     if (hasPath
         && nowMicros < healthyEndMicros
@@ -224,7 +227,9 @@ final class Liveness {
   }
 
   private void setState(State newState, long endMicros) {
-    state = newState;
+    if (state != newState) {
+      state = newState;
+    }
     stateEndMicros = endMicros;
   }
 

@@ -121,6 +121,9 @@ final class PacketExchange {
    * Sends the payloads that may leave now, and returns when more may, or {@link Long#MAX_VALUE}.
    */
   long sendPayloads(Runnable onWritable, long nowMicros) {
+    if (!sender.hasPayload() && paths.getActivePaths().size() <= 1) {
+      return Long.MAX_VALUE;
+    }
     // A burst is encrypted first, so that a slow processor does not look like a slow network.
     Map<NetworkPath, List<byte[]>> bursts = new LinkedHashMap<>(2);
     long dueMicros = encodePayloads(bursts, onWritable, nowMicros);

@@ -109,7 +109,9 @@ final class StallMonitor {
       if (stalled && paths.isReliable() && pathsBeforeStall.equals(paths.getActivePaths())) {
         policy.recordLossyConnection();
       }
-      pathsBeforeStall = paths.getActivePaths();
+      if (!pathsBeforeStall.equals(paths.getActivePaths())) {
+        pathsBeforeStall = paths.getActivePaths();
+      }
     }
     stalled = nowMicros >= stallMicros;
   }

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
@@ -169,7 +170,11 @@ public final class StreamMultiplexer implements SegmentSource {
 
   @Override
   public long countQueuedBytes() {
-    return readyStreams.stream().mapToLong(MultiplexedStream::getQueuedBytes).sum();
+    long byteCount = 0;
+    for (MultiplexedStream stream : readyStreams) {
+      byteCount += stream.getQueuedBytes();
+    }
+    return byteCount;
   }
 
   public void receiveSegment(Segment segment) throws ProtocolException {
@@ -196,7 +201,9 @@ public final class StreamMultiplexer implements SegmentSource {
 
   /** See {@link MultiplexedStream#getPublicAddressKey}. */
   public void setPublicAddressKey(@Nullable Object key) {
-    publicAddressKey = key;
+    if (!Objects.equals(publicAddressKey, key)) {
+      publicAddressKey = key;
+    }
   }
 
   @Nullable Object getPublicAddressKey() {

@@ -20,10 +20,12 @@ import com.southernstorm.noise.protocol.CipherStatePair;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class HandshakerTest {
@@ -148,6 +150,38 @@ class HandshakerTest {
     ByteString refusal = Response.newBuilder().setRefusal("busy\nERROR").build().toByteString();
 
     assertThat(Requests.parseRefusal(refusal.toByteArray())).isEqualTo("Refused: busy?ERROR");
+  }
+
+  @Test
+  void cachedSecretsBelongToTheirPeers() throws IOException {
+    NoiseHandshaker host = new NoiseHandshaker(responderIdentity, new Random(1));
+    host.cacheStaticSecrets(1);
+    List<Identity> peers =
+        List.of(Identity.generate(new Random(2)), Identity.generate(new Random(3)));
+    AtomicInteger agreementCount = new AtomicInteger();
+    List<Integer> counts = new ArrayList<>();
+    X25519Agreement.installAgreement(
+        (privateKey, publicKey) -> {
+          agreementCount.incrementAndGet();
+          return X25519Agreement.PORTABLE.computeSecret(privateKey, publicKey);
+        });
+    try {
+      for (int index : new int[] {0, 0, 1, 1, 0}) {
+        Handshaker.Initiation initiation =
+            new NoiseHandshaker(peers.get(index), new Random(counts.size()))
+                .initiateHandshake(responderIdentity.getId(), EARLY_KEY);
+        agreementCount.set(0);
+        Handshaker.Acceptance acceptance = host.acceptHandshake(initiation.getMessage());
+        ByteString response = acceptance.createResponse(0);
+        counts.add(agreementCount.get());
+        initiation.completeHandshake(response);
+        assertThat(acceptance.getPeer()).isEqualTo(peers.get(index).getId());
+      }
+    } finally {
+      X25519Agreement.installAgreement(X25519Agreement.PORTABLE);
+    }
+
+    assertThat(counts).containsExactly(4, 3, 4, 3, 4);
   }
 
   private Handshaker.Initiation startHandshake() throws IOException {
