@@ -152,14 +152,12 @@ public final class PathSet {
    * @param inTurn spreads the packets evenly, which keeps them out of the kernel's buffers
    */
   public @Nullable NetworkPath findWritablePath(boolean inTurn, Runnable onWritable) {
-    Predicate<NetworkPath> writable =
+    return findPath(
+        inTurn,
         path ->
             path.allowsBytes(PacketChannel.MAX_DATAGRAM_BYTES)
                 && (!path.hasWindow() || path.getWindow().getFreeBytes() > 0)
-                && path.getChannel().isWritable(onWritable);
-    NetworkPath timely =
-        findPath(inTurn, path -> !path.getWindow().isDelayed() && writable.test(path));
-    return timely != null ? timely : findPath(inTurn, writable);
+                && path.getChannel().isWritable(onWritable));
   }
 
   /** Returns an active path for an acknowledgement; else {@code onWritable} follows. */
@@ -167,14 +165,22 @@ public final class PathSet {
     return findPath(inTurn, path -> path.getChannel().isWritable(onWritable));
   }
 
-  /** Unless {@code inTurn}, prefers the path that was heard last, because others may be dead. */
+  /**
+   * Any connection may be dead. So this skips the delayed ones while there are others, and unless
+   * {@code inTurn} prefers the path that was heard last.
+   */
   private @Nullable NetworkPath findPath(boolean inTurn, Predicate<NetworkPath> filter) {
+    boolean allDelayed = true;
+    for (NetworkPath path : activePaths) {
+      allDelayed &= path.getWindow().isDelayed() || path.connectedLate;
+    }
     NetworkPath best = null;
     for (int count = 0; count < activePaths.size() && !(inTurn && best != null); count++) {
       pathIndex = (pathIndex + 1) % activePaths.size();
       NetworkPath path = activePaths.get(pathIndex);
       if ((best == null || path.largestReceived > best.largestReceived)
           && (!path.connectedLate || activePaths.stream().allMatch(other -> other.connectedLate))
+          && (allDelayed || !path.getWindow().isDelayed())
           && filter.test(path)) {
         best = path;
       }

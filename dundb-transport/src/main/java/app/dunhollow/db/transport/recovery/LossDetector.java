@@ -55,10 +55,6 @@ final class LossDetector {
     return bytesInFlight;
   }
 
-  long getLastAckMicros() {
-    return lastAckMicros;
-  }
-
   long getLossDueMicros() {
     return lossDueMicros;
   }

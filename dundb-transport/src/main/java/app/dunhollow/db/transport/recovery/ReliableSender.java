@@ -57,6 +57,8 @@ public final class ReliableSender {
   private long queueEndMicros = Long.MIN_VALUE;
 
   private long lastDataMicros;
+  private long lastDeliveryMicros = Long.MIN_VALUE;
+  private long delayedEnd;
   private long repeatedEnd;
   private long acknowledgedBytes;
 
@@ -237,6 +239,7 @@ public final class ReliableSender {
     segments.markDelivered(ack.getNextSegment());
     if (segments.countUndelivered() < undeliveredCount) {
       blackHoles.recordDelivery();
+      lastDeliveryMicros = nowMicros;
     }
     // On a very slow link, a segment arrives long after its packet was declared lost.
     if (acknowledged.isEmpty() && segments.countUndelivered() == undeliveredCount) {
@@ -283,30 +286,44 @@ public final class ReliableSender {
     if (segments.hasNewSegment()) {
       return Long.MAX_VALUE;
     }
-    long delayMicros = rtt.getSmoothedMicros() * 5 / 4;
+    long delayMicros = rtt.getSmoothedMicros() * 5 / 4 + 2 * AckTracker.MAX_DELAY_MICROS;
+    long markMicros = markDelayedPaths(delayMicros, nowMicros);
+    if (losses.countBytesFrom(repeatedEnd) > SMALL_TRANSFER_BYTES) {
+      // TCP's fast retransmission has most of these acknowledged after two round trips.
+      delayMicros =
+          Math.max(delayMicros, rtt.getMinMicros() * 9 / 4 + 2 * AckTracker.MAX_DELAY_MICROS);
+    }
     // Behind a queue that other transfers fill, late packets are still on their way. A repetition
-    // would lengthen that queue, so it waits until the acknowledgements stop.
+    // would lengthen that queue, so it waits until the delivery in order stops.
     boolean queued =
         rtt.isCongested()
             || (dataPath != null && bottlenecks.isShared(dataPath.getChannel().getRemoteHost()));
-    long earliestMicros = queued ? losses.getLastAckMicros() : Long.MIN_VALUE;
-    if (losses.countBytesFrom(repeatedEnd) > SMALL_TRANSFER_BYTES) {
-      // TCP's fast retransmission has most of these acknowledged after two round trips.
-      delayMicros = Math.max(delayMicros, rtt.getMinMicros() * 9 / 4);
-    }
+    long earliestMicros = queued ? lastDeliveryMicros : Long.MIN_VALUE;
     for (SentPacket packet = losses.findPacketFrom(repeatedEnd);
         packet != null;
         packet = losses.findPacketFrom(repeatedEnd)) {
-      long dueMicros =
-          Math.max(packet.sentMicros(), earliestMicros)
-              + delayMicros
-              + 2 * AckTracker.MAX_DELAY_MICROS;
+      long dueMicros = Math.max(packet.sentMicros(), earliestMicros) + delayMicros;
       if (dueMicros > nowMicros) {
-        return dueMicros;
+        return Math.min(dueMicros, markMicros);
       }
       segments.markLost(packet);
-      packet.path().getWindow().markDelayed();
       repeatedEnd = packet.number() + 1;
+    }
+    return markMicros;
+  }
+
+  /**
+   * Marks the connections of the packets that are {@code delayMicros} old; returns the next time.
+   */
+  private long markDelayedPaths(long delayMicros, long nowMicros) {
+    for (SentPacket packet = losses.findPacketFrom(delayedEnd);
+        packet != null;
+        packet = losses.findPacketFrom(delayedEnd)) {
+      if (packet.sentMicros() + delayMicros > nowMicros) {
+        return packet.sentMicros() + delayMicros;
+      }
+      packet.path().getWindow().markDelayed();
+      delayedEnd = packet.number() + 1;
     }
     return Long.MAX_VALUE;
   }
