@@ -28,7 +28,7 @@ public final class NativeCrypto implements X25519Agreement {
 
   private final Provider provider = Conscrypt.newProvider();
 
-  NativeCrypto() {}
+  public NativeCrypto() {}
 
   /** Returns at once. Handshakes use the portable implementation until the library has loaded. */
   public static void installInBackground() {

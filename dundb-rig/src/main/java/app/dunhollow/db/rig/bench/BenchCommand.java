@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       LinkBenchCommand.class,
       FleetBenchCommand.class,
       FleetReportCommand.class,
+      FloorsBenchCommand.class,
       HandshakeBenchCommand.class,
       SnapshotBenchCommand.class,
       MembershipBenchCommand.class,
