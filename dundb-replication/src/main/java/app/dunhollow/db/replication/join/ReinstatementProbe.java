@@ -1,4 +1,6 @@
 package app.dunhollow.db.replication.join;
+import app.dunhollow.db.replication.membership.KeyLinks;
+import app.dunhollow.db.replication.state.OwnAddresses;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.DialPriority;
@@ -41,7 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
  * it leaves, so that the other machines agree, and receives nothing meanwhile. One that is a member
- * only through an incomplete join resumes that join.
+ * only through an incomplete join resumes that join. A restored device whose old key has been admitted
+ * again links its new key to that admission.
  */
 public final class ReinstatementProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);
@@ -60,6 +63,9 @@ public final class ReinstatementProbe {
   private long intervalMillis = INITIAL_INTERVAL_MILLIS;
   private long deadlineMillis;
 
+  /** Answers the latest {@code relink_grant}; empty before one. */
+  private ByteString keyLink = ByteString.EMPTY;
+
   public ReinstatementProbe(
       ReplicaState state, EventLoop loop, ChannelTable channels, Durability durability) {
     this.state = state;
@@ -76,6 +82,9 @@ public final class ReinstatementProbe {
    */
   static void answerProbe(ReplicaState state, Channel channel, SyncMessage probe) {
     EntryReference removal = probe.getReinstatement();
+    if (probe.hasKeyLink() && state.canSync()) {
+      relinkPeer(state, channel, probe.getKeyLink());
+    }
     if (state.canSync()
         && state.isTrusted(channel.getPeer())
         && canJudgeRemoval(state, EntryId.fromMessage(removal))) {
@@ -91,6 +100,21 @@ public final class ReinstatementProbe {
         sendHosts(state, channel);
       }
       channel.close();
+    }
+  }
+
+  /** Stores {@code link} if it readmits the peer's new key, or else asks for a link that would. */
+  private static void relinkPeer(ReplicaState state, Channel channel, ByteString link) {
+    KeyLinks links = new KeyLinks(state.getMembership());
+    ByteString grantId = links.findRelinkGrantId(channel.getPeer());
+    if (grantId == null) {
+      return;
+    }
+    ByteString record = links.createRelinkRecord(channel.getPeer(), link);
+    if (record == null) {
+      channel.sendMessage(SyncMessage.newBuilder().setRelinkGrant(grantId));
+    } else {
+      state.appendControl(record);
     }
   }
 
@@ -143,6 +167,9 @@ public final class ReinstatementProbe {
             .forEach(this::dialPeer);
       }
     }
+    if (!message.getRelinkGrant().isEmpty()) {
+      updateKeyLink(message.getRelinkGrant());
+    }
     if (message.hasDeliveryReply()) {
       delivery.handleReply(peer, message.getDeliveryReply());
     }
@@ -150,6 +177,22 @@ public final class ReinstatementProbe {
     if (message.hasReinstatement() && state.getGate().getPhase() == GateRecord.Phase.REMOVED) {
       endRemoval(message.getReadmittingInvitationId());
       probes.forEach(Channel::close);
+    }
+  }
+
+  private void updateKeyLink(ByteString grantId) {
+    ByteString link =
+        new KeyLinks(state.getMembership())
+            .createRelink(
+                grantId, state.getMachine(), OwnAddresses.listAddresses(state.getMachine(), state));
+    if (link == null) {
+      return;
+    }
+    boolean isFirstLink = keyLink.isEmpty();
+    keyLink = link;
+    // Peers that name different grants must not cause a loop without delay.
+    if (isFirstLink) {
+      restart();
     }
   }
 
@@ -236,6 +279,9 @@ public final class ReinstatementProbe {
             .addAllSyncedGrants(state.listSyncedGrantIds())
             .setOffersKeys(handover.canGrantKeys());
     delivery.addQuery(builder);
+    if (state.getGate().isAwaitingConfirmation()) {
+      builder.setKeyLink(keyLink);
+    }
     SyncMessage probe = builder.build();
     probes.add(
         channels.dial(

@@ -72,6 +72,7 @@ public final class KeySwitch {
               () -> OwnAddresses.listAddresses(state.getMachine().selectKey(newId), state));
       if (link != null) {
         state.appendControl(link);
+ linkPosition = 0;
       }
       if (links.isKnown(newId) && isSwitchDue(links)) {
         switchKey();
@@ -94,7 +95,8 @@ public final class KeySwitch {
   private boolean isSwitchDue(KeyLinks links) {
     Membership membership = state.getMembership();
     if (membership.getRole(state.getSelf()) == null) {
-      return membership.getRole(newId) != null || links.isUnconfirmed(newId);
+      // The log may still lack a later admission. If the removal stands, a peer reports it.
+      return membership.getRole(newId) != null;
     }
     if (linkPosition == 0) {
       linkPosition = state.getLastOwnPosition(true);

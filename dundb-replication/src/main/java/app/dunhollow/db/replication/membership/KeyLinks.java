@@ -8,7 +8,10 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.replication.membership.wire.KeyLinkRecord;
+import app.dunhollow.db.replication.Machine;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,24 +35,74 @@ public final class KeyLinks {
     graph = membership.getGraph();
   }
 
-  /** Returns null if {@code newKey} is already linked, or {@code oldKey} is no confirmed member. */
+  /**
+   * Returns null if {@code newKey} is already linked, or {@code oldKey} is no confirmed member. An
+   * unconfirmed link is replaced if {@code oldKey} has been admitted again.
+   */
   public @Nullable ByteString createRecord(
       Identity oldKey, Identity newKey, Supplier<List<Address>> addresses) {
     Authority authority = membership.getResolution().findAuthority(oldKey.getId());
-    if (isKnown(newKey.getId())
+    if ((isKnown(newKey.getId()) && findRelinkGrantId(newKey.getId()) == null)
         || authority == null
         || !membership.getResolution().isConfirmed(authority)
         || membership.isDeleted()) {
       return null;
     }
-    KeyLinkRecord.Builder link =
-        KeyLinkRecord.newBuilder()
-            .setOldDeviceGrant(authority.device().id)
-            .setNewDevice(newKey.getId().bytes())
-            .addAllAddresses(AddressBook.encodeAddresses(addresses.get()));
-    ByteString hash = computeSignedHash(graph, link.build());
-    return wrapLink(
-        link.setOldSignature(oldKey.signHash(hash)).setNewSignature(newKey.signHash(hash)).build());
+    return wrapLink(signLink(authority.device().id, oldKey, newKey, addresses.get()));
+  }
+
+  /**
+   * Returns the grant to which {@code newKey} can be linked again: its link is unconfirmed, and its
+   * old key has been admitted again since the removal. Otherwise returns null.
+   */
+  public @Nullable ByteString findRelinkGrantId(MachineId newKey) {
+    DeviceGrant oldGrant = graph.oldGrantsByLinkedGrant.get(findUnconfirmedGrant(newKey));
+    Resolution resolution = membership.getResolution();
+    Authority authority = oldGrant == null ? null : resolution.findAuthority(oldGrant.device);
+    if (authority == null || !resolution.isConfirmed(authority) || membership.isDeleted()) {
+      return null;
+    }
+    boolean isLinked =
+        graph.getGrants(newKey).stream()
+            .anyMatch(grant -> graph.oldGrantsByLinkedGrant.get(grant) == authority.device());
+    return isLinked ? null : authority.device().id;
+  }
+
+  /**
+   * Returns the serialized link from {@code grantId}, which a peer's {@link #findRelinkGrantId}
+   * returned, to the present key of {@code machine}. Returns null if that key has no old key.
+   */
+  public @Nullable ByteString createRelink(
+      ByteString grantId, Machine machine, List<Address> addresses) {
+    return graph.getGrants(machine.identity().getId()).stream()
+        .map(graph.oldGrantsByLinkedGrant::get)
+        .filter(Objects::nonNull)
+        .flatMap(
+            oldGrant ->
+                machine.listIdentities().stream()
+                    .filter(key -> key.getId().equals(oldGrant.device)))
+        .findFirst()
+        .map(oldKey -> signLink(grantId, oldKey, machine.identity(), addresses).toByteString())
+        .orElse(null);
+  }
+
+  /**
+   * Returns the record for the result of {@link #createRelink} on {@code newKey}, or null unless it
+   * is a correctly signed link from the result of {@link #findRelinkGrantId}.
+   */
+  public @Nullable ByteString createRelinkRecord(MachineId newKey, ByteString serializedLink) {
+    KeyLinkRecord link;
+    try {
+      link = KeyLinkRecord.parseFrom(serializedLink);
+    } catch (InvalidProtocolBufferException e) {
+      return null;
+    }
+    return link.getNewDevice().equals(newKey.bytes())
+            && link.getOldDeviceGrant().equals(findRelinkGrantId(newKey))
+            && hasValidSignatures(
+                graph, link, requireNonNull(graph.deviceGrants.get(link.getOldDeviceGrant())))
+        ? wrapLink(link)
+        : null;
   }
 
   /**
@@ -174,10 +227,7 @@ public final class KeyLinks {
     KeyLinkRecord link = record.content.getKeyLink();
     MachineId device = new MachineId(link.getNewDevice());
     ByteString hash = computeSignedHash(graph, link);
-    RecordLinker.checkRule(
-        Identity.verifySignature(oldGrant.device, hash, link.getOldSignature())
-            && Identity.verifySignature(device, hash, link.getNewSignature()),
-        "invalid key link");
+    RecordLinker.checkRule(hasValidSignatures(graph, link, oldGrant), "invalid key link");
     ByteString id = RecordOrder.toId(hash);
     DeviceGrant grant = graph.deviceGrants.get(id);
     if (grant == null) {
@@ -188,6 +238,27 @@ public final class KeyLinks {
     record.addDependency(oldGrant);
     graph.addIssuer(grant, record, link.getAddressesList());
     return id;
+  }
+
+  private static boolean hasValidSignatures(
+      AuthorityGraph graph, KeyLinkRecord link, DeviceGrant oldGrant) {
+    ByteString hash = computeSignedHash(graph, link);
+    return Identity.verifySignature(oldGrant.device, hash, link.getOldSignature())
+        && Identity.verifySignature(
+            new MachineId(link.getNewDevice()), hash, link.getNewSignature());
+  }
+
+  private KeyLinkRecord signLink(
+      ByteString oldGrantId, Identity oldKey, Identity newKey, List<Address> addresses) {
+    KeyLinkRecord.Builder link =
+        KeyLinkRecord.newBuilder()
+            .setOldDeviceGrant(oldGrantId)
+            .setNewDevice(newKey.getId().bytes())
+            .addAllAddresses(AddressBook.encodeAddresses(addresses));
+    ByteString hash = computeSignedHash(graph, link.build());
+    return link.setOldSignature(oldKey.signHash(hash))
+        .setNewSignature(newKey.signHash(hash))
+        .build();
   }
 
   private ByteString wrapLink(KeyLinkRecord link) {

@@ -204,6 +204,10 @@ public final class CommitFilter {
       return;
     }
     Membership membership = state.getMembership();
+    if (!caughtUp && isRemovedCopy(membership)) {
+      // The rest of the peer's log may admit this device again.
+      return;
+    }
     RefusedInputException quotaRefusal =
         quotaExceeded ? quota.findExcess(channel.getPeer(), refusedBytes) : null;
     if (firstRefusedHashes.keySet().stream()
