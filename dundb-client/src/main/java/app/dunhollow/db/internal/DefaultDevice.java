@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal;
 
+import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.RecoverableGroup;
@@ -95,6 +96,7 @@ public final class DefaultDevice implements Device {
         resources.addResource(() -> keys.selectListeningKey(listUsedKeys()));
       }
       network.acceptStreams(registry);
+      resources.addResource(OutOfMemoryRecovery.addAction(this::restartSync)::cancel);
     } catch (RuntimeException e) {
       resources.close();
       throw e;
@@ -220,6 +222,14 @@ public final class DefaultDevice implements Device {
   @Override
   public String toString() {
     return "Device[" + getId() + "]";
+  }
+
+  private void restartSync() {
+    // A pool replaces a thread that has died only at its next task.
+    machine.environment().scheduler().schedule(0, () -> {});
+    machine.environment().scheduler().executeInBackground(() -> {});
+    network.reset();
+    registry.reloadReplicas();
   }
 
   /** Returns the keys under which this device is a member of a group, or is joining one. */

@@ -48,7 +48,9 @@ final class DeviceNetwork {
     transport.notifyNetworkChanged();
   }
 
-  void close() {
+  void reset() { transport.reset(); }
+
+void close() {
 
     transport.close();
   }

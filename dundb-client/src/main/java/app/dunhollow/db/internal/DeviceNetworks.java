@@ -75,7 +75,9 @@ final class DeviceNetworks {
     networks.values().forEach(DeviceNetwork::notifyNetworkChanged);
   }
 
-  synchronized void close() {
+  synchronized void reset() { networks.values().forEach(DeviceNetwork::reset); }
+
+synchronized void close() {
     networks.values().forEach(DeviceNetwork::close);
   }
 

@@ -165,6 +165,10 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     openGroups.requestExchange();
   }
 
+  void reloadReplicas() {
+    listOpenReplicas().forEach(Replica::reload);
+  }
+
   void notifyNetworkChanged() {
     listOpenReplicas().forEach(Replica::notifyNetworkChanged);
     openGroups.requestExchange();

@@ -24,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.function.Function;
 
 /** A device or host of a {@link TestGroup}. */
@@ -54,6 +55,9 @@ public final class TestMachine {
 
   long restoredAtMillis = Long.MIN_VALUE;
 
+  /** Wraps the environment of the transport and the replica from the next start on. */
+  public UnaryOperator<Environment> environmentDecorator = UnaryOperator.identity();
+
   public Consumer<ByteString> onMessage = message -> {};
 
   private final TestGroup group;
@@ -70,9 +74,9 @@ public final class TestMachine {
   }
 
   public void start() {
-    network = transport.startProcess(identity, group.environment);
+    network = transport.startProcess(identity, environmentDecorator.apply(group.environment));
     PeerNetwork counted = new CountingNetwork(network, this::countMessage);
-    Machine machine = new Machine(identity, createEnvironment(), counted).withFeatures(features);
+    Machine machine = new Machine(identity, environmentDecorator.apply(createEnvironment()), counted).withFeatures(features);
     if (host) {
       network.followPeerModes();
       disk.createdAtMillis = Math.min(disk.createdAtMillis, machine.startedAtMillis());
@@ -124,6 +128,12 @@ public final class TestMachine {
 
   public void setForeground(boolean foreground) {
     network.setForeground(foreground);
+  }
+
+  /** Does what a device does after an OutOfMemoryError. */
+  public void restartSync() {
+    network.resetSessions();
+    replica.reload();
   }
 
   public void restartWith(TestDisk newDisk) {

@@ -115,6 +115,12 @@ public final class SocketTransport implements AutoCloseable {
     }
   }
 
+  /** Discards all sessions, and registers at the relays again. The port stays open. */
+  public void reset() {
+    sessions.resetSessions();
+    notifyNetworkChanged();
+  }
+
   /** Closes the port and all sessions. It blocks, so a listener must not call it. */
   @Override
   public void close() {

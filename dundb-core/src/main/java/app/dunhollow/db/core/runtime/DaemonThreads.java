@@ -15,7 +15,7 @@ public final class DaemonThreads {
   public static ThreadFactory createFactory(String name) {
     AtomicInteger threadCount = new AtomicInteger();
     return task -> {
-      Thread thread = new Thread(task, name + "-" + threadCount.incrementAndGet());
+      Thread thread = new Thread(() -> runThread(task), name + "-" + threadCount.incrementAndGet());
       thread.setDaemon(true);
       return thread;
     };
@@ -44,5 +44,14 @@ public final class DaemonThreads {
             factory);
     pool.allowCoreThreadTimeOut(true);
     return pool;
+  }
+
+  private static void runThread(Runnable task) {
+    try {
+      task.run();
+    } catch (Error e) {
+      OutOfMemoryRecovery.recordFailure(e);
+      throw e;
+    }
   }
 }

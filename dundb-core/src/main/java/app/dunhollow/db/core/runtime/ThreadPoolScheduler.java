@@ -70,6 +70,9 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
       task.run();
     } catch (RuntimeException e) {
       LOG.error("Scheduled task failed", e);
+    } catch (Error e) {
+      OutOfMemoryRecovery.recordFailure(e);
+      throw e;
     }
   }
 

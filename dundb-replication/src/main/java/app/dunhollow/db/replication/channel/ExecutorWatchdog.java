@@ -73,6 +73,12 @@ public final class ExecutorWatchdog implements Executor {
     }
   }
 
+  /** Forgets the pending tasks, since an Error can lose one after it was counted. */
+  public synchronized void reset() {
+    pendingTaskCount = 0;
+    checkScheduled = false;
+  }
+
   private synchronized void recordQueuedTask() {
     if (pendingTaskCount++ == 0) {
       restartTimeout();
@@ -84,7 +90,8 @@ public final class ExecutorWatchdog implements Executor {
       blocked = false;
       onBlockedChanged.accept(false);
     }
-    if (--pendingTaskCount > 0) {
+    pendingTaskCount = Math.max(0, pendingTaskCount - 1);
+    if (pendingTaskCount > 0) {
       restartTimeout();
     }
   }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
@@ -246,6 +247,16 @@ final class CommitLoop {
     } catch (RuntimeException e) {
       throw discardUnflushed(e);
     }
+  }
+
+  void reload() {
+    executor.execute(
+        () -> {
+          if (!isClosed()) {
+            watchdog.reset();
+replaceStore(() -> {});
+          }
+        });
   }
 
   /** Calls {@code change}, which must leave the engine consistent unless it throws an Error. */
@@ -536,6 +547,7 @@ final class CommitLoop {
    * would record an entry as stored without its content or its rows.
    */
   private Error discardAfterError(Error error) {
+OutOfMemoryRecovery.recordFailure(error);
     pendingError = error;
     discardUnflushed(StorageException.forFailure("A change was not stored: " + error, error));
     return error;

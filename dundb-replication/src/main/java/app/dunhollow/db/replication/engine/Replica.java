@@ -400,6 +400,11 @@ public final class Replica {
   }
 
   /** Returns the membership; throws {@link NotYetSyncedException} before the founding record. */
+  /** Ends all streams and timers, and loads the engine again in a later task. Any thread. */
+  public void reload() {
+    loop.reload();
+  }
+
   public Membership getMembership() {
     return loop.getEngine().getState().getMembership();
   }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class DeadlineTimer {
   private static final long RESOLUTION_MICROS = 1_000;
 
+  /** An OutOfMemoryError can lose the scheduled task. */
+  private static final long LOST_TIMER_MICROS = 1_000_000;
+
   private final Environment environment;
   private final Object lock;
   private final Runnable task;
@@ -32,6 +35,9 @@ public final class DeadlineTimer {
   public void runAt(long timeMicros) {
     if (timeMicros < deadlineMicros) {
       setDeadline(timeMicros);
+    } else if (timeMicros - deadlineMicros > LOST_TIMER_MICROS
+        && environment.clock().getMonotonicMicros() - deadlineMicros > LOST_TIMER_MICROS) {
+      setDeadline(deadlineMicros);
     }
   }
 

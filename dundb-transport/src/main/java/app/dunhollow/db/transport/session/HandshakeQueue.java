@@ -67,8 +67,8 @@ public final class HandshakeQueue {
       oldest.refusal().run();
     }
     if (taskCount < requests.size()) {
-      taskCount++;
       executor.execute(() -> takeHandshake().run());
+taskCount++;
     }
   }
 

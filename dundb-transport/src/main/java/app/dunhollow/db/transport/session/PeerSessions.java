@@ -118,14 +118,17 @@ final class PeerSessions {
     }
   }
 
+  /** Sends what is queued first. */
   void close(String reason) {
+    sessions.forEach(Session::runDueWork);
+    abort(reason);
+  }
+
+  void abort(String reason) {
     if (dial != null) {
       dial.removeStreams(stream -> stream.abort(reason));
     }
-    for (Session session : sessions) {
-      session.runDueWork();
-      session.close(reason);
-    }
+    sessions.forEach(session -> session.close(reason));
   }
 
   void reportIfUnused() {

@@ -39,6 +39,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Implements {@link PeerNetwork} on a {@link PacketNetwork}: handshakes, paths, reliable delivery
@@ -46,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  * peer has its own lock. {@code docs/format-transport.md} specifies the protocol.
  */
 public final class SessionNetwork implements PeerNetwork, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SessionNetwork.class);
   private static final String CLOSE_REASON = "The network was closed";
 
   /** The most that an unauthorized session occupies besides its part of the shared quota. */
@@ -205,6 +208,21 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
   public void close() {
     closed = true;
     forEachPeer(sessions -> sessions.close(CLOSE_REASON));
+  }
+
+  /** Discards every stream, dial and session, even one that an Error has left inconsistent. */
+  public void resetSessions() {
+    peers.forEach(
+        (key, sessions) -> {
+          synchronized (sessions.getPeer()) {
+            try {
+              sessions.abort("The process ran out of memory");
+            } catch (RuntimeException e) {
+              LOG.debug("Cannot close the sessions with peer {}", key.peer(), e);
+            }
+            peers.remove(key, sessions);
+          }
+        });
   }
 
   private void acceptSession(InitiationReader.Accepted accepted) {
