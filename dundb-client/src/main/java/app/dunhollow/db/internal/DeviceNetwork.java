@@ -48,9 +48,11 @@ final class DeviceNetwork {
     transport.notifyNetworkChanged();
   }
 
-  void reset() { transport.reset(); }
+  void reset() {
+    transport.reset();
+  }
 
-void close() {
+  void close() {
 
     transport.close();
   }

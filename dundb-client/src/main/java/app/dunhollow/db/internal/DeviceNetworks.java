@@ -75,9 +75,11 @@ final class DeviceNetworks {
     networks.values().forEach(DeviceNetwork::notifyNetworkChanged);
   }
 
-  synchronized void reset() { networks.values().forEach(DeviceNetwork::reset); }
+  synchronized void reset() {
+    networks.values().forEach(DeviceNetwork::reset);
+  }
 
-synchronized void close() {
+  synchronized void close() {
     networks.values().forEach(DeviceNetwork::close);
   }
 

@@ -24,8 +24,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** A device or host of a {@link TestGroup}. */
 public final class TestMachine {
@@ -76,7 +76,9 @@ public final class TestMachine {
   public void start() {
     network = transport.startProcess(identity, environmentDecorator.apply(group.environment));
     PeerNetwork counted = new CountingNetwork(network, this::countMessage);
-    Machine machine = new Machine(identity, environmentDecorator.apply(createEnvironment()), counted).withFeatures(features);
+    Machine machine =
+        new Machine(identity, environmentDecorator.apply(createEnvironment()), counted)
+            .withFeatures(features);
     if (host) {
       network.followPeerModes();
       disk.createdAtMillis = Math.min(disk.createdAtMillis, machine.startedAtMillis());

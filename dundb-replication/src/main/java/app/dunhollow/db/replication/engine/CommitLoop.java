@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.GroupId;
@@ -8,6 +7,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
@@ -254,7 +254,7 @@ final class CommitLoop {
         () -> {
           if (!isClosed()) {
             watchdog.reset();
-replaceStore(() -> {});
+            replaceStore(() -> {});
           }
         });
   }
@@ -547,7 +547,7 @@ replaceStore(() -> {});
    * would record an entry as stored without its content or its rows.
    */
   private Error discardAfterError(Error error) {
-OutOfMemoryRecovery.recordFailure(error);
+    OutOfMemoryRecovery.recordFailure(error);
     pendingError = error;
     discardUnflushed(StorageException.forFailure("A change was not stored: " + error, error));
     return error;

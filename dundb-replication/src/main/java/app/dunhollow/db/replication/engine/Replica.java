@@ -8,7 +8,6 @@ import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.FeatureLevelException;
-import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.EntryForwarder;
 import app.dunhollow.db.replication.HostPolicy;

@@ -1,6 +1,4 @@
 package app.dunhollow.db.replication.join;
-import app.dunhollow.db.replication.membership.KeyLinks;
-import app.dunhollow.db.replication.state.OwnAddresses;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.DialPriority;
@@ -18,6 +16,7 @@ import app.dunhollow.db.replication.departure.KeyHandover;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.KeyAccess;
+import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Readmissions;
@@ -28,6 +27,7 @@ import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.KeyGrantRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.OwnAddresses;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -43,8 +43,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A device whose admission is valid again resumes. One that was removed by name stays removed:
  * it leaves, so that the other machines agree, and receives nothing meanwhile. One that is a member
- * only through an incomplete join resumes that join. A restored device whose old key has been admitted
- * again links its new key to that admission.
+ * only through an incomplete join resumes that join. A restored device whose old key has been
+ * admitted again links its new key to that admission.
  */
 public final class ReinstatementProbe {
   private static final Logger LOG = LoggerFactory.getLogger(ReinstatementProbe.class);

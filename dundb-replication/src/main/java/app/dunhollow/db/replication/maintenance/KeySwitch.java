@@ -72,7 +72,7 @@ public final class KeySwitch {
               () -> OwnAddresses.listAddresses(state.getMachine().selectKey(newId), state));
       if (link != null) {
         state.appendControl(link);
- linkPosition = 0;
+        linkPosition = 0;
       }
       if (links.isKnown(newId) && isSwitchDue(links)) {
         switchKey();

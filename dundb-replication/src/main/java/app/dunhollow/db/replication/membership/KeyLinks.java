@@ -7,14 +7,14 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.replication.membership.wire.KeyLinkRecord;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.membership.wire.KeyLinkRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -66,10 +66,12 @@ class ReadmittedRestorePropertyTest {
     group.waitUntilQuiet();
 
     BooleanSupplier isWritableUnderNewKey =
-        () -> restored.isWritable()
+        () ->
+            restored.isWritable()
                 && restored.replica.getId().equals(restored.restoredKey.identity.getId());
     assertThat(group.scheduler.runUntil(isWritableUnderNewKey, 60_000))
-        .as(() -> "id=" + restored.replica.getId() + ", status=" + restored.getStatus()).isTrue();
+        .as(() -> "id=" + restored.replica.getId() + ", status=" + restored.getStatus())
+        .isTrue();
     restored.writeRow("after the catch-up");
     group.assertConvergence(30_000, List.of(restored, group.founder, stalePeer));
     assertThat(group.founder.replica.getMembership().getRole(restored.replica.getId()))

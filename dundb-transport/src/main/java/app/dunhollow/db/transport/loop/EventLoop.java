@@ -1,8 +1,8 @@
 package app.dunhollow.db.transport.loop;
 
-import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import app.dunhollow.db.core.runtime.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -250,13 +250,13 @@ public final class EventLoop implements Scheduler {
     public void run() {
       // The first use of a class needs memory, which a failure may lack.
       LockSupport.parkNanos(0);
-OutOfMemoryRecovery.recordFailure(null);
+      OutOfMemoryRecovery.recordFailure(null);
       boolean running = true;
       while (running) {
         try {
           running = runTurn();
         } catch (IOException | Error e) {
-OutOfMemoryRecovery.recordFailure(e);
+          OutOfMemoryRecovery.recordFailure(e);
           reportFailure(e);
           LockSupport.parkNanos(FAILURE_DELAY_NANOS);
         } catch (RuntimeException e) {

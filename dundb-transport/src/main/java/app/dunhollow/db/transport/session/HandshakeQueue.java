@@ -68,7 +68,7 @@ public final class HandshakeQueue {
     }
     if (taskCount < requests.size()) {
       executor.execute(() -> takeHandshake().run());
-taskCount++;
+      taskCount++;
     }
   }
 
