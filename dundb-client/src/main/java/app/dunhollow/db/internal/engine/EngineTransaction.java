@@ -219,7 +219,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   }
 
   /** See {@link LocalTransaction#runMigration}. Returns false if the group has the migration. */
-  synchronized boolean runMigration(String name, List<SqlStatement> statements) {
+  public synchronized boolean runMigration(String name, List<SqlStatement> statements) {
     if (getCatalog().getMigrations().findOrdinal(name) == 0) {
       replica.checkWritable();
     }

@@ -98,8 +98,7 @@ final class DeviceDatabase {
     for (CatalogTable table : database.getCatalog().getVisibleTables()) {
       if (table.getName().equals(Schema.WRITES)) {
         readRows("SELECT id FROM writes").keySet().forEach(number -> writes.set(number.intValue()));
-      } else {
-        tables.put(table.getName(), readRows("SELECT * FROM " + Names.quote(table.getName())));
+      } else if (!table.getName().startsWith(NamedMigrationCheck.TABLE_PREFIX)) { tables.put(table.getName(), readRows("SELECT * FROM " + Names.quote(table.getName())));
       }
     }
     return new DeviceView(writes, tables);
@@ -110,6 +109,15 @@ final class DeviceDatabase {
     return database.getUncommittedCatalog().getVisibleTables().stream()
         .filter(table -> table.getName().startsWith(MigratedTable.NAME_PREFIX))
         .findFirst();
+  }
+
+  boolean hasTable(String name) {
+    return database.getCatalog().getVisibleTables().stream().anyMatch(table -> table.getName().equals(name));
+  }
+
+  /** Returns the first value of the first row of {@code sql}. */
+  String queryText(String sql) {
+    return String.valueOf(runQuery(sql).rows().get(0)[0]);
   }
 
   boolean hasItemColumn(String column) {

@@ -75,6 +75,8 @@ public enum Feature {
 
   /** Writes increment a counter, and rename, alter and rebuild its table. */
   MIGRATIONS(20),
+  /** At the end, devices call one named migration between writes, partitions, crashes and joins. */
+  NAMED_MIGRATIONS(15),
   /** A snapshot's chunks have one or a few rows, so that later snapshots reuse many. */
   TINY_CHUNKS(75),
   /** At the end, an admin deletes the group under faults. */

@@ -30,6 +30,8 @@ public enum Invariant {
   LATER_EDIT_WINS,
   /** Under any concurrent migrations, one table has the row and the value of each write. */
   MIGRATIONS_KEEP_WRITES,
+  /** A named migration has the result of one run, also for the rows and edits that arrive later. */
+  MIGRATION_RUNS_ONCE,
   /** A counter that each write increments equals the number of writes. */
   INCREMENTS_COUNT_ONCE,
   /** Devices that hold the same writes show the same tables, at any time. */
