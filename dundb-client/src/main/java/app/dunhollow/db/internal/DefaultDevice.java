@@ -1,6 +1,5 @@
 package app.dunhollow.db.internal;
 
-import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.RecoverableGroup;
@@ -12,6 +11,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.core.runtime.SpeculativeTask;
 import app.dunhollow.db.error.NotFoundException;

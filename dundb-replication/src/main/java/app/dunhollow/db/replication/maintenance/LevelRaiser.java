@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.membership.DeviceLevels;
+import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.progress.DeviceSightings;
@@ -124,14 +125,14 @@ public final class LevelRaiser implements SyncComponent {
   }
 
   /**
-   * Raises the level now if no machine keeps it down. That includes a group without hosts whose
-   * founder is alone, which otherwise stays open to the previous release.
+   * Raises the level now if no machine keeps it down. That includes a group whose founder is alone,
+   * which otherwise stays open to the previous release, or waits for its hosts' report.
    */
   public void raiseIfPossible() {
     if (LevelReporter.canRise(state)) {
       readMembership();
       reviewDevices();
-      if (canRaise() && canWriteRecord()) {
+      if ((canRaise() || isSoleFounder()) && canWriteRecord()) {
         appendRecord(FeatureSet.LATEST_LEVEL);
       }
     }
@@ -254,6 +255,15 @@ public final class LevelRaiser implements SyncComponent {
     return devicesReady
         && (outdatedDevices.isEmpty()
             || sessions.stream().filter(LevelRaiser::canQuery).allMatch(this::hasCurrentReport));
+  }
+
+  /** An app's first start must work offline, where no host can report its release. */
+  private boolean isSoleFounder() {
+    Membership membership = state.getMembership();
+    return allowsRaise()
+        && membership.getDevices().size() == 1
+        && new InvitationClosures(membership).listOpenInvitations().isEmpty()
+        && getStatus().outdatedHosts().isEmpty();
   }
 
   private boolean hasCurrentReport(SyncSession session) {

@@ -49,6 +49,16 @@ class LevelRaiserTest {
   }
 
   @Test
+  void newGroupRisesOnDemandBeforeItReachesItsHosts() {
+    group = new TestGroup(3, 50);
+
+    group.founder.replica.ensureFeatureLevel(2, "Attaching");
+    group.founder.replica.flush();
+
+    assertThat(group.founder.getStatus().featureLevel()).isEqualTo(RAISED);
+  }
+
+  @Test
   void groupWithoutHostsRisesWithItsSecondDeviceOrOnDemand() {
     group = new TestGroup(0, 50);
     assertThat(group.addMember().getStatus().featureLevel()).isEqualTo(RAISED);

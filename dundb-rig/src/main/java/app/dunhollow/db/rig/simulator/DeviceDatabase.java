@@ -98,7 +98,8 @@ final class DeviceDatabase {
     for (CatalogTable table : database.getCatalog().getVisibleTables()) {
       if (table.getName().equals(Schema.WRITES)) {
         readRows("SELECT id FROM writes").keySet().forEach(number -> writes.set(number.intValue()));
-      } else if (!table.getName().startsWith(NamedMigrationCheck.TABLE_PREFIX)) { tables.put(table.getName(), readRows("SELECT * FROM " + Names.quote(table.getName())));
+      } else if (!table.getName().startsWith(NamedMigrationCheck.TABLE_PREFIX)) {
+        tables.put(table.getName(), readRows("SELECT * FROM " + Names.quote(table.getName())));
       }
     }
     return new DeviceView(writes, tables);
@@ -112,7 +113,8 @@ final class DeviceDatabase {
   }
 
   boolean hasTable(String name) {
-    return database.getCatalog().getVisibleTables().stream().anyMatch(table -> table.getName().equals(name));
+    return database.getCatalog().getVisibleTables().stream()
+        .anyMatch(table -> table.getName().equals(name));
   }
 
   /** Returns the first value of the first row of {@code sql}. */

@@ -74,7 +74,9 @@ final class FeatureWorkload {
     world
         .findChoices(Feature.DEVICE_LOSS)
         .ifPresent(choices -> new DeviceLossCheck(world, choices, rows, credential).runScenario());
-world.findChoices(Feature.NAMED_MIGRATIONS).ifPresent(choices -> new NamedMigrationCheck(world, choices, credential).runScenario());
+    world
+        .findChoices(Feature.NAMED_MIGRATIONS)
+        .ifPresent(choices -> new NamedMigrationCheck(world, choices, credential).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

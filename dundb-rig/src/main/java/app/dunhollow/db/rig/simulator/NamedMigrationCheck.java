@@ -23,12 +23,15 @@ final class NamedMigrationCheck {
 
   private static final List<SqlStatement> MIGRATION =
       SqlStatement.splitScript(
-          """
+              """
           ALTER TABLE named_tasks ADD COLUMN minutes INTEGER;
           UPDATE named_tasks SET minutes = hours * 60;
           CREATE TABLE named_copies (id INTEGER PRIMARY KEY, task_id INTEGER);
           INSERT INTO named_copies (task_id) SELECT id FROM named_tasks;
-          UPDATE named_totals SET total = total + 45""").stream().map(SqlStatement::of).toList();
+          UPDATE named_totals SET total = total + 45""")
+          .stream()
+          .map(SqlStatement::of)
+          .toList();
 
   private final World world;
   private final Choices choices;
@@ -48,6 +51,8 @@ final class NamedMigrationCheck {
 
   void runScenario() {
     devices.add(probe.founder);
+    // A counter's conversion in place needs it, and the hosts may not have reported yet.
+    probe.founder.getReplica().ensureFeatureLevel(2, "The migration");
     runStatements(
         probe.founder,
         "CREATE TABLE named_tasks (id INTEGER PRIMARY KEY, hours INTEGER)",
