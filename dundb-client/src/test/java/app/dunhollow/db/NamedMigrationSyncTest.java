@@ -61,6 +61,28 @@ class NamedMigrationSyncTest {
   }
 
   @Test
+  void promotedReaderRunsItsMigrationsBeforeItsFirstWrite() throws InterruptedException {
+    String rename = "ALTER TABLE notes RENAME name TO title";
+    Group founder = devices.foundGroup();
+    founder.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, name TEXT)");
+    founder.execute("INSERT INTO notes VALUES (1, 'cook')");
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    assertThatThrownBy(() -> reader.migrate("rename", rename))
+        .isInstanceOf(PermissionDeniedException.class);
+    reader.ensureSchema(List.of("CREATE TABLE notes (id INTEGER PRIMARY KEY, title TEXT)"));
+    founder.changeRole(reader.getStatus().memberId(), Role.WRITER);
+    waitUntil(reader, () -> reader.getStatus().state() == GroupState.WRITABLE);
+
+    reader.execute("INSERT INTO notes (id, title) VALUES (2, 'shop')");
+
+    assertThat(reader.migrate("rename", rename)).isFalse();
+    assertThat(queryColumn(reader, "SELECT title FROM notes ORDER BY id"))
+        .containsExactly("cook", "shop");
+  }
+
+  @Test
   void failedMigrationChangesNothingAndNamesItsStatement() {
     Group founder = devices.foundGroup();
     founder.execute(INSERT_CHORE, "cook");

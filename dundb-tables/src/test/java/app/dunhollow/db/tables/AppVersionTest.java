@@ -393,6 +393,21 @@ class AppVersionTest extends TwoDeviceFixture {
     ensureSchema(second, schema);
   }
 
+  @Test
+  @ExpectedToFail("In a process that keeps running, the DELETE equals an old version's")
+  void deleteAfterASkippedVersionUsesTheGroupForeignKeyWithoutARestart() {
+    String notes = "CREATE TABLE %s (id TEXT PRIMARY KEY, task TEXT REFERENCES tasks ON DELETE %s)";
+    declareOnBoth(TASKS, notes.formatted("notes", "CASCADE"));
+    migrateFirst(
+        "INSERT INTO notes VALUES ('n', 'a');"
+            + notes.formatted("copy", "SET NULL")
+            + "; INSERT INTO copy SELECT * FROM notes; DROP TABLE notes; ALTER TABLE copy RENAME TO notes");
+
+    second.execute("DELETE FROM tasks");
+
+    assertSyncedRows("SELECT * FROM notes", "[[n, null]]");
+  }
+
   private void migrateFirst(String script) {
     executeScript(first, script);
     second.receiveFrom(first);

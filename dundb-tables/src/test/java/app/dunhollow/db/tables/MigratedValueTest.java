@@ -354,12 +354,6 @@ class MigratedValueTest extends TwoDeviceFixture {
     }
   }
 
-  private void executeSynced(String script) {
-    executeScript(first, script);
-    second.receiveFrom(first);
-    clock.wallMillis += 1000;
-  }
-
   private static void rebuildTable(TestDevice device, String columnsSql, String querySql) {
     device.execute(
         "CREATE TABLE copy (id INTEGER PRIMARY KEY, " + columnsSql + ")",

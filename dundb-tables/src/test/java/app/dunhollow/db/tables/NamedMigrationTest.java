@@ -8,7 +8,6 @@ import app.dunhollow.db.tables.capture.MigrationStatement;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
 import app.dunhollow.db.tables.sql.Tokenizer;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +64,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
     second.execute(
         "UPDATE tasks SET is_urgent = 1, points = points + 1, tag = 'home', minutes = 3",
         "INSERT INTO tasks VALUES ('dog', 0, 'walk', 10, 1)");
-    exchangeCommits();
+    exchangeAndMigrate();
 
     assertThat(
             first.query(
@@ -78,7 +77,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
   @Test
   void oldAppVersionKeepsItsUnitsAndMigratesItsOwnWrites() {
     first.migrate("2", SCALE_POINTS + TO_SECONDS + ADD_PRIORITY);
-    exchangeCommits();
+    exchangeAndMigrate();
     ensureSchema(second, TASKS);
     second.execute(
         "UPDATE tasks SET minutes = minutes + 1, points = points + 1",
@@ -115,7 +114,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
     first.execute("UPDATE tasks SET minutes = 90");
     clock.wallMillis += 60_000;
     second.execute("UPDATE tasks SET minutes = 5");
-    exchangeCommits();
+    exchangeAndMigrate();
 
     assertThat(first.query("SELECT minutes FROM tasks")).isEqualTo("[[300]]");
     assertThat(listConflicts(first)).containsExactly("OVERWRITTEN [cat]");
@@ -184,7 +183,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
     second.execute(
         "UPDATE tasks SET minutes = 1, tag = 'home'",
         "INSERT INTO tasks (id, minutes) VALUES ('dog', 3)");
-    exchangeCommits();
+    exchangeAndMigrate();
 
     assertThat(first.query("SELECT * FROM tasks ORDER BY id"))
         .isEqualTo("[[cat, home, 0.25, task], [dog, null, 0.75, task]]");
@@ -297,7 +296,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
                 List.of(-2, "it's ", new byte[] {-1})));
     first.runTransaction(transaction -> transaction.runMigration("2", statements));
     second.execute("INSERT INTO tasks (id, tag, minutes) VALUES ('dog', 'walk', 3)");
-    exchangeCommits();
+    exchangeAndMigrate();
     assertThat(first.query("SELECT tag, minutes FROM tasks ORDER BY id"))
         .isEqualTo("[[it's petsFF, 4], [it's walkFF, 5]]");
   }
@@ -357,15 +356,8 @@ class NamedMigrationTest extends TwoDeviceFixture {
     assertThat(first.query("SELECT name FROM sqlite_master WHERE name = 't'")).isEqualTo("[]");
   }
 
-  private void exchangeCommits() {
-    do {
-      first.receiveFrom(second);
-      second.receiveFrom(first);
-    } while (Stream.of(first, second).filter(TestDevice::migrateLateRows).toList().size() > 0);
-  }
-
   private void assertMigratedRows(String sql, String expectedRows) {
-    exchangeCommits();
+    exchangeAndMigrate();
     ensureSchema(first);
     ensureSchema(second);
     assertSyncedRows(sql, expectedRows);

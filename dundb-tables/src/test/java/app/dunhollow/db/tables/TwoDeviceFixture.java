@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -70,5 +71,18 @@ abstract class TwoDeviceFixture {
     return device.database.listConflicts().stream()
         .map(conflict -> conflict.kind() + " " + conflict.primaryKey())
         .toList();
+  }
+
+  void exchangeAndMigrate() {
+    do {
+      first.receiveFrom(second);
+      second.receiveFrom(first);
+    } while (Stream.of(first, second).filter(TestDevice::migrateLateRows).toList().size() > 0);
+  }
+
+  void executeSynced(String script) {
+    executeScript(first, script);
+    second.receiveFrom(first);
+    clock.wallMillis += 1000;
   }
 }

@@ -67,6 +67,7 @@ public final class GroupEngine {
   private final GroupLock lock;
   private final GroupReader reader;
   private final LateRowMigrator lateRows;
+  private final DeferredMigrations deferredMigrations = new DeferredMigrations(this);
   private final MembershipOperations membership;
 
   /** The latest request would never be answered in time for waits shorter than a round trip. */
@@ -222,6 +223,7 @@ public final class GroupEngine {
   EngineTransaction createTransaction(Runnable releaseExecutor) {
     prepareTransaction();
     lateRows.migrateAllRows();
+    deferredMigrations.runIfPromoted();
     return new EngineTransaction(database, replica, releaseExecutor);
   }
 
@@ -313,7 +315,14 @@ public final class GroupEngine {
   public boolean runMigration(String name, List<SqlStatement> statements) {
     AtomicBoolean isApplied = new AtomicBoolean();
     CommitReceipt.awaitReceipt(
-        runSetup(transaction -> isApplied.set(transaction.runMigration(name, statements))));
+        runSetup(
+            transaction -> {
+              if (replica.getStatus().state() == JoinState.READ_ONLY
+                  && database.getCatalog().getMigrations().findOrdinal(name) == 0) {
+                deferredMigrations.addMigration(name, statements);
+              }
+              isApplied.set(transaction.runMigration(name, statements));
+            }));
     return isApplied.get();
   }
 

@@ -1,0 +1,155 @@
+package app.dunhollow.db.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The races that give a wrong answer with a hand-written migration, each with a named one. */
+class NamedMigrationRaceTest extends TwoDeviceFixture {
+  private static final String REBUILD =
+      "CREATE TABLE copy (id INTEGER PRIMARY KEY, %s); INSERT INTO copy SELECT id, %s FROM t;"
+          + " DROP TABLE t; ALTER TABLE copy RENAME TO t";
+
+  @Test
+  void writeThatMissesAnUpdateOfAllRowsIsConverted() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, amount)");
+    first.migrate("2", "ALTER TABLE t RENAME amount TO cents; UPDATE t SET cents = cents * 100");
+    second.execute("INSERT INTO t VALUES (1, 7)");
+
+    assertMigratedRows("SELECT cents FROM t", "[[700]]");
+  }
+
+  @Test
+  void updateAfterASkippedVersionUsesTheGroupColumn() {
+    String table = "CREATE TABLE t (id INTEGER PRIMARY KEY, color TEXT)";
+    String replaceColor =
+        "ALTER TABLE t ADD code INTEGER; UPDATE t SET code = length(color);"
+            + " ALTER TABLE t DROP color; ALTER TABLE t RENAME code TO color";
+    executeSynced(table + "; INSERT INTO t VALUES (1, 'red')");
+    ensureSchema(second, table);
+    first.migrate("2", replaceColor);
+    second.receiveFrom(first);
+    second = second.reopen();
+
+    second.migrate("2", replaceColor);
+    second.migrate("3", "UPDATE t SET color = color * 2");
+
+    assertMigratedRows("SELECT color FROM t", "[[6]]");
+  }
+
+  @Test
+  void rebuildWithTheLaterInputWinsIfItsResultIsTheDefault() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, done); INSERT INTO t VALUES (1, 1)");
+    second.execute("UPDATE t SET done = 0");
+
+    migrateBoth(REBUILD.formatted("status DEFAULT 'open'", "iif(done, 'done', 'open')"));
+
+    assertMigratedRows("SELECT status FROM t", "[[open]]");
+  }
+
+  @Test
+  void valueComputedFromASeedLosesToAnInsertIfAbsent() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, amount)");
+    first.runTransaction(
+        transaction ->
+            transaction.seed(
+                first.database.parseStatement("INSERT INTO t VALUES (1, NULL)"), List.of()));
+    first.migrate("2", REBUILD.formatted("amount NOT NULL", "coalesce(amount, 0)"));
+    second.execute("INSERT OR IGNORE INTO t VALUES (1, 7)");
+
+    assertMigratedRows("SELECT amount FROM t", "[[7]]");
+  }
+
+  @Test
+  void changedDefaultChangesNoRowOfACastTextColumn() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)");
+    second.execute("INSERT INTO t VALUES (2)");
+    first.migrate("2", "ALTER TABLE t ADD size TEXT DEFAULT '1.5'");
+    first.migrate("3", REBUILD.formatted("size INTEGER DEFAULT 7", "CAST(size AS INTEGER)"));
+
+    assertMigratedRows("SELECT size FROM t", "[[1], [1]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editsOfTwoConvertedColumnsListNoConflict(boolean usesSnapshot) {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, hours, price); INSERT INTO t (id) VALUES (1)");
+    clock.wallMillis += 1000;
+    first.execute("UPDATE t SET hours = 1");
+    clock.wallMillis += 1000;
+    second.execute("UPDATE t SET price = 2");
+
+    migrateBoth(
+        "ALTER TABLE t ADD minutes; ALTER TABLE t ADD cents;"
+            + " UPDATE t SET minutes = hours * 60, cents = price * 100;"
+            + " ALTER TABLE t DROP hours; ALTER TABLE t DROP price");
+    if (usesSnapshot) {
+      assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    }
+
+    assertMigratedRows("SELECT minutes, cents FROM t", "[[60, 200]]");
+  }
+
+  @Test
+  @ExpectedToFail("The later rebuild sets all names, also those that it did not change")
+  void rebuildUndoesNoConcurrentRename() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, amount); INSERT INTO t VALUES (1, 7)");
+    first.migrate("rename", "ALTER TABLE t RENAME amount TO price");
+    clock.wallMillis += 1000;
+    second.migrate("rebuild", REBUILD.formatted("amount NOT NULL", "amount"));
+
+    assertMigratedRows("SELECT price FROM t", "[[7]]");
+  }
+
+  @Test
+  void revertedDeleteKeepsAConcurrentIncrement() {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, is_old, total INTEGER COUNTER DEFAULT 0);"
+            + " INSERT INTO t VALUES (1, 1, 5)");
+    first.execute("UPDATE t SET is_old = 0");
+    clock.wallMillis += 1000;
+    second.migrate("2", "DELETE FROM t WHERE is_old");
+    first.execute("UPDATE t SET total = total + 1");
+    second.receiveFrom(first);
+    second.migrateLateRows();
+
+    assertMigratedRows("SELECT total FROM t", "[[6]]");
+  }
+
+  @Test
+  @ExpectedToFail("The edit of the input is not overwritten, only its result")
+  void lateEditThatLosesToAnEditOfItsResultIsListed() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, hours); INSERT INTO t VALUES (1, 1)");
+    second.execute("UPDATE t SET hours = 2");
+    clock.wallMillis += 60_000;
+    first.migrate("2", "ALTER TABLE t ADD minutes; UPDATE t SET minutes = hours * 60");
+    first.execute("UPDATE t SET minutes = 30");
+
+    exchangeAndMigrate();
+
+    assertSyncedRows("SELECT minutes FROM t", "[[30]]");
+    assertThat(listConflicts(second)).isNotEmpty();
+  }
+
+  private void migrateBoth(String script) {
+    for (TestDevice device : List.of(first, second)) {
+      clock.wallMillis += 1000;
+      device.migrate("2", script);
+    }
+  }
+
+  private void assertMigratedRows(String sql, String expectedRows) {
+    exchangeAndMigrate();
+    ensureSchema(first);
+    ensureSchema(second);
+    assertSyncedRows(sql, expectedRows);
+    assertThat(listConflicts(first)).isEmpty();
+    assertThat(listConflicts(second)).isEmpty();
+  }
+}
