@@ -55,6 +55,7 @@ public final class Channel implements StreamListener {
   private @Nullable MachineId peerActingId;
   private FeatureSet peerFeatures = FeatureSet.NONE;
   private boolean featuresAnnounced;
+  private @Nullable BatchPacking packing;
   private boolean skipsNextState;
 
   private final ClockReport clockReport = new ClockReport();
@@ -220,6 +221,7 @@ public final class Channel implements StreamListener {
       featuresAnnounced = true;
       message.setFeatures(getState().getMachine().features().bits());
     }
+    packEntries(message);
     if (message.hasState() && !connected && !getState().getMachine().keys().isEmpty()) {
       message.setActingDeviceId(getState().getSelf().bytes());
     }
@@ -315,7 +317,7 @@ public final class Channel implements StreamListener {
             recordRefusal(message.getRefusal());
             close();
           } else {
-            requireNonNull(handler).handleMessage(message);
+            requireNonNull(handler).handleMessage(unpackEntries(message));
           }
         });
   }
@@ -423,6 +425,31 @@ public final class Channel implements StreamListener {
           LOG.debug("Stream closed: peer={}, reason={}", getPeer(), reason);
           close();
         });
+  }
+
+  private void packEntries(SyncMessage.Builder message) {
+    if (message.hasSnapshotOffer() && packing != null) {
+      packing.endSeries();
+    } else if (message.hasBatch()
+        && hasFeature(Feature.PACKED_ENTRIES)
+        && getState().getLog().getControlBytes() >= BatchPacking.MIN_LOG_CONTROL_BYTES
+        && !getState().getMembership().hasBeenHost(getPeer())) {
+      message.setBatch(
+          getPacking().packBatch(message.getBatch(), getState().getLog().getControlBytes()));
+    }
+  }
+
+  private SyncMessage unpackEntries(SyncMessage message) {
+    if (!message.hasBatch() || (packing == null && !message.getBatch().hasPacked())) {
+      return message;
+    }
+    RefusedInputException.checkInput(featuresAnnounced, "Packed entries precede the handshake");
+    return message.toBuilder().setBatch(getPacking().unpackBatch(message.getBatch())).build();
+  }
+
+  private BatchPacking getPacking() {
+    packing = packing == null ? new BatchPacking(getState().getGroupId()) : packing;
+    return packing;
   }
 
   /** A peer reports its time once, which can be before it has proved its membership. */

@@ -323,9 +323,12 @@ abstract class SyncEngine implements ChannelTable.Listener {
     if (hasMembershipChanged()) {
       membershipVersion = state.getMembershipVersion();
       loop.markTopologyChanged();
-      state.reviewRevocations();
+      state.getReviewer().appendOwedRecords();
       state.retryUnapplied();
       handleMembershipChange();
+    }
+    if (state.hasFounding()) {
+      state.getReviewer().appendReceiptIfDue(loop::pollDeadline);
     }
     state.applyWaitingCommits();
     deletion.updateStage();

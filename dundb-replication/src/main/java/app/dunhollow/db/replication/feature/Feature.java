@@ -11,6 +11,9 @@ public enum Feature {
   /** The machine lets its groups rise to feature level 2. An app or operator can withhold it. */
   ALLOWS_LEVEL_2(1),
 
+  /** The machine reads {@code Batch.packed}. */
+  PACKED_ENTRIES(2),
+
   /** The host accepts another host's replication stream. */
   REPLICATION_STREAM(16),
 

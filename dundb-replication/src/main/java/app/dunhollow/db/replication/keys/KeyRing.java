@@ -163,9 +163,8 @@ public final class KeyRing {
   public ByteString createRotationRecord(Random random) {
     Set<MachineId> recipients = access.getRecipients();
     recipients.add(self);
-    return editor.createKeyRecord(
-        List.of(ContentKey.generate(random).createShares(recipients, getHeadKeys(), random)),
-        access.listRemovalIds());
+    return editor.createRotation(
+        ContentKey.generate(random).createShares(recipients, getHeadKeys(), random));
   }
 
   /** Returns whether {@link #createGrantRecord} would return a record. Cheap if it would not. */

@@ -54,6 +54,12 @@ final class AuthorityGraph {
   /** The revocations that name a device other than their author, in arrival order. */
   final Map<ByteString, Revocation> removalsByRecord = new LinkedHashMap<>(0);
 
+  /** The key records that name removals, directly or through a previous rotation. */
+  final Map<ByteString, RecordNode> rotationsByRecord = new HashMap<>(0);
+
+  /** The last of {@link #rotationsByRecord} to be linked. */
+  @Nullable RecordNode latestRotation;
+
   /** See {@link KeyLinks}. */
   final Map<DeviceGrant, DeviceGrant> oldGrantsByLinkedGrant = new LinkedHashMap<>();
 

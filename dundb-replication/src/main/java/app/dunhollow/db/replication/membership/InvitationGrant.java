@@ -13,13 +13,21 @@ import org.jspecify.annotations.Nullable;
 /** An invitation as the control records describe it, and the devices that it has admitted. */
 final class InvitationGrant {
   final RecordNode source;
+
+  /** As recorded; only {@link #getFullTerms} has all sequences. */
   final InvitationRecord terms;
+
   final MachineId publicKey;
   final List<DeviceGrant> admitted = new ArrayList<>();
   final List<RecordNode> clockCorrections = new ArrayList<>(0);
 
   /** For a recovery key: the key that it replaces. */
   final @Nullable InvitationGrant previousKey;
+
+  /** See {@link InvitationSequences}. Set when the record is linked. */
+  @Nullable InvitationGrant sequencesBase;
+
+  private @Nullable InvitationRecord fullTerms;
 
   InvitationGrant(RecordNode source, InvitationRecord terms) {
     this(source, terms, null);
@@ -43,6 +51,18 @@ final class InvitationGrant {
             .setExpiresAtMillis(Long.MAX_VALUE)
             .build(),
         previousKey);
+  }
+
+  InvitationRecord getFullTerms() {
+    if (fullTerms == null) {
+      fullTerms = expandTerms();
+    }
+    return fullTerms;
+  }
+
+  /** Like {@link #getFullTerms}, but keeps no copy. */
+  InvitationRecord expandTerms() {
+    return sequencesBase == null ? terms : InvitationSequences.expandTerms(this);
   }
 
   int countPreviousKeys() {

@@ -70,9 +70,31 @@ public final class KeyAccess {
   }
 
   /** Returns the record ids of the latest removals, which a rotation must name. */
-  public List<ByteString> listRemovalIds() {
+  private List<ByteString> listRemovalIds() {
     List<ByteString> ids = new ArrayList<>(graph.removalsByRecord.keySet());
     return ids.subList(Math.max(0, ids.size() - MAX_REMOVAL_COUNT), ids.size());
+  }
+
+  /** Returns the part of a rotation that names the removals. */
+  KeyRecord.Builder describeRemovals() {
+    KeyRecord.Builder record = KeyRecord.newBuilder();
+    List<ByteString> removalIds = new ArrayList<>(listRemovalIds());
+    RecordNode previous = graph.latestRotation;
+    if (previous != null && membership.getFeatureLevel() >= 2) {
+      record.setPreviousRotation(previous.id);
+      removalIds.removeAll(findNamedRemovals(previous));
+    }
+    return record.addAllRemovalRecords(removalIds);
+  }
+
+  private Set<ByteString> findNamedRemovals(RecordNode keyRecord) {
+    Set<ByteString> ids = new HashSet<>();
+    for (RecordNode step = keyRecord;
+        step != null;
+        step = graph.rotationsByRecord.get(step.content.getKeys().getPreviousRotation())) {
+      ids.addAll(step.content.getKeys().getRemovalRecordsList());
+    }
+    return ids;
   }
 
   /**
@@ -83,7 +105,7 @@ public final class KeyAccess {
     return graph.keys.stream()
         .filter(node -> node.shares().getKeyId().equals(keyId))
         .limit(1)
-        .map(node -> new HashSet<>(node.source().content.getKeys().getRemovalRecordsList()))
+        .map(node -> findNamedRemovals(node.source()))
         .allMatch(removalIds -> removalIds.containsAll(listRemovalIds()));
   }
 

@@ -20,4 +20,9 @@ final class MemberGrants {
   String getMemberId() {
     return Bytes.encodeText(devices.get(0).id.substring(0, MEMBER_ID_LENGTH));
   }
+
+  /** Returns whether any of the member's role grants, in effect or not, is an admin's. */
+  boolean hasBeenAdmin() {
+    return roles.stream().anyMatch(grant -> grant.role == Role.ADMIN);
+  }
 }

@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.wire.AddressRecord;
+import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.DropRecord;
 import app.dunhollow.db.replication.membership.wire.HostListRecord;
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * The members, roles, invitations and hosts of one group: a pure function of its founding record
  * and the set of its control records. Not thread-safe.
  *
- * <p>A record that no revocation affects is included in constant time. Any other marks the {@link
- * Resolution} as out of date, and the next query recomputes it.
+ * <p>A record that interacts with no revocation is included in constant time, also an uncontested
+ * removal. Any other marks the {@link Resolution} as out of date, and the next query recomputes it.
  */
 public final class Membership {
 
@@ -42,6 +43,7 @@ public final class Membership {
   private final Map<ByteString, RecordNode> records = new LinkedHashMap<>();
   private @Nullable Resolution resolution;
   private long keyVersion;
+  private int lastNonRemovalIndex;
   private final List<MachineId> unknownRecordAuthors = new ArrayList<>(0);
 
   public Membership(Founding founding) {
@@ -346,6 +348,22 @@ public final class Membership {
         .collect(toList());
   }
 
+  /**
+   * Returns the id of the device grant that {@code payload} issues if it is an admission, else
+   * nothing.
+   */
+  public static ByteString deriveAdmittedGrantId(ByteString payload) {
+    ControlRecord content = parseStoredRecord(payload);
+    AdmissionRecord admission =
+        content == null ? AdmissionRecord.getDefaultInstance() : content.getAdmission();
+    return admission.getDevice().size() == MachineId.LENGTH
+        ? DeviceGrant.deriveId(
+            admission.getInvitationRecord(),
+            new MachineId(admission.getDevice()),
+            admission.getGeneration())
+        : ByteString.EMPTY;
+  }
+
   public static boolean isInvitationRecord(ByteString payload) {
     ControlRecord content = parseRecord(payload);
     return content != null && content.hasInvitation();
@@ -380,7 +398,7 @@ public final class Membership {
 
   /** Returns the record of an invitation for which {@link #hasInvitation} holds. */
   public InvitationRecord getInvitationRecord(ByteString invitationId) {
-    return requireNonNull(graph.invitationsById.get(invitationId)).terms;
+    return requireNonNull(graph.invitationsById.get(invitationId)).getFullTerms();
   }
 
   /** Returns the invitation with which the member of {@code device} joined, if there is one. */
@@ -388,7 +406,7 @@ public final class Membership {
     Authority authority = getResolution().findAuthority(device);
     InvitationGrant invitation =
         authority == null ? null : authority.device().member.devices.get(0).invitation;
-    return invitation == null ? null : invitation.terms;
+    return invitation == null ? null : invitation.getFullTerms();
   }
 
   /** Returns the author of an invitation for which {@link #hasInvitation} holds. */
@@ -470,6 +488,13 @@ public final class Membership {
     return resolution;
   }
 
+  /**
+   * Returns the arrival index of the latest record of a member that is no revocation or receipt.
+   */
+  int getLastNonRemovalIndex() {
+    return lastNonRemovalIndex;
+  }
+
   long getKeyVersion() {
     return keyVersion;
   }
@@ -497,6 +522,11 @@ public final class Membership {
   private void addNode(RecordNode record) {
     if (records.putIfAbsent(record.id, record) == null) {
       record.arrivalIndex = records.size();
+      if (!record.content.getDeviceGrant().isEmpty()
+          && !record.content.hasRevocation()
+          && !record.content.hasRevocationReceipt()) {
+        lastNonRemovalIndex = record.arrivalIndex;
+      }
       if ((record.content.getActionCase() == ControlRecord.ActionCase.ACTION_NOT_SET
               || graph.level.isUnreadable(record))
           && !unknownRecordAuthors.contains(record.author)) {

@@ -104,14 +104,18 @@ public final class MembershipEditor {
 
   /** Distributes content keys. Needs a member, which may be unconfirmed. */
   public ByteString createKeyRecord(List<KeyShares> keys) {
-    return createKeyRecord(keys, List.of());
+    return createKeyRecord(KeyRecord.newBuilder().addAllKeys(keys));
   }
 
-  /** Creates a key record that has no effect without the records {@code removalIds}. */
-  public ByteString createKeyRecord(List<KeyShares> keys, List<ByteString> removalIds) {
+  /** Introduces {@code key} in a record that has no effect without the known removals. */
+  public ByteString createRotation(KeyShares key) {
+    return createKeyRecord(new KeyAccess(membership).describeRemovals().addKeys(key));
+  }
+
+  private ByteString createKeyRecord(KeyRecord.Builder record) {
     return membership
         .createRecordBuilder(getPossiblyUnconfirmedAuthority(Role.READER, "Distributing keys"))
-        .setKeys(KeyRecord.newBuilder().addAllKeys(keys).addAllRemovalRecords(removalIds))
+        .setKeys(record)
         .build()
         .toByteString();
   }
@@ -343,9 +347,7 @@ public final class MembershipEditor {
     grants.forEach(grant -> addDeviceGrant(revocation, grant));
     boolean revokesAll = authority.isAdmin() && !devices.contains(self) && !repetition;
     if (revokesAll) {
-      graph.invitationsByRecord.values().stream()
-          .filter(membership.getResolution().revokedInvitations::contains)
-          .forEach(invitation -> revocation.addKnownInvitations(invitation.getRecordIdPrefix()));
+      KnownInvitations.addToRemoval(membership, self, revocation);
     }
     // A resignation may name no invitation of another member, to which a device once belonged.
     List<DeviceGrant> inviters = new ArrayList<>(grants);

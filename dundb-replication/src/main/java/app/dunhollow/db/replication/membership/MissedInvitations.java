@@ -13,7 +13,7 @@ import java.util.Set;
  * known of them. The result depends on this machine's order of arrival, so no resolution uses it.
  */
 final class MissedInvitations {
-  private record Removal(Revocation revocation, Set<Integer> knownPrefixes) {}
+  private record Removal(Revocation revocation, KnownInvitations known) {}
 
   private final Resolution resolution;
   private final List<Removal> removals = new ArrayList<>();
@@ -23,10 +23,7 @@ final class MissedInvitations {
     Set<RevocationRecord> distinctRemovals = new HashSet<>();
     for (Revocation removal : membership.getGraph().revocations) {
       RecordNode source = removal.source();
-      RevocationRecord content =
-          source.content.hasSeniorRemoval()
-              ? source.content.getSeniorRemoval().getRemoval()
-              : source.content.getRevocation();
+      RevocationRecord content = removal.getContent();
       if (removal.author().isAdmin()
           && !content.getRepetition()
           && (includesLegacyRemovals || !source.hasLegacyAction())
@@ -36,7 +33,7 @@ final class MissedInvitations {
           && resolution.isValid(source)
           // The unwitnessed copy of a proposal is no further removal.
           && (!source.content.hasSeniorRemoval() || distinctRemovals.add(content))) {
-        removals.add(new Removal(removal, new HashSet<>(content.getKnownInvitationsList())));
+        removals.add(new Removal(removal, new KnownInvitations(membership.getGraph(), removal)));
       }
     }
   }
@@ -75,7 +72,6 @@ final class MissedInvitations {
 
   private static boolean wasUnknownTo(Removal removal, InvitationGrant invitation) {
     return !removal.revocation().source().hasLegacyAction()
-        && !removal.revocation().invitations().contains(invitation)
-        && !removal.knownPrefixes().contains(invitation.getRecordIdPrefix());
+        && !removal.known().containsInvitation(invitation);
   }
 }

@@ -165,7 +165,15 @@ final class RecordLinker {
 
   private void linkKeys(RecordNode record, KeyRecord content) throws UnknownIdException {
     findAllById(graph.removalsByRecord, content.getRemovalRecordsList());
+    boolean hasPrevious = !content.getPreviousRotation().isEmpty();
+    if (hasPrevious) {
+      findById(graph.rotationsByRecord, content.getPreviousRotation());
+    }
     attachRecord(record, findAuthority(record, Role.READER));
+    if (hasPrevious || content.getRemovalRecordsCount() > 0) {
+      graph.rotationsByRecord.put(record.id, record);
+      graph.latestRotation = record;
+    }
     // Other devices rely on a valid key record that names a writer's role.
     record.requiredRole = Role.WRITER;
     addKeys(record, content.getKeysList());
@@ -183,6 +191,9 @@ final class RecordLinker {
         "invalid admitters");
     checkSealedOnlyTo(terms.getPublicKey(), terms.getKeysList());
     InvitationGrant invitation = new InvitationGrant(record, terms);
+    if (!terms.getSequencesBase().isEmpty()) {
+      invitation.sequencesBase = findById(graph.invitationsByRecord, terms.getSequencesBase());
+    }
     attachRecord(record, authority);
     graph.addInvitation(invitation);
     addKeys(record, terms.getKeysList());

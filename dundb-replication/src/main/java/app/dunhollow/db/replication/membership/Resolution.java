@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.membership;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -46,12 +47,25 @@ final class Resolution {
    */
   final List<Proposal> acceptedProposals;
 
+  /**
+   * The grants among whose records any pass of the resolver has looked for unseen ones. A new
+   * record under one of them can be void although the grant is active.
+   */
+  final Set<Node> contestedGrants;
+
+  /** The record ids of the revocations whose receipts any pass of the resolver has read. */
+  final Set<ByteString> receiptDependentIds;
+
   final Seniority seniority;
 
   private final AuthorityGraph graph;
   private final Set<Node> validNodes = new HashSet<>();
 
-  Resolution(AuthorityGraph graph, List<Proposal> acceptedProposals) {
+  /** {@code previousPass} is null in the first pass. */
+  Resolution(
+      AuthorityGraph graph, List<Proposal> acceptedProposals, @Nullable Resolution previousPass) {
+    contestedGrants = previousPass == null ? new HashSet<>() : previousPass.contestedGrants;
+    receiptDependentIds = previousPass == null ? new HashSet<>() : previousPass.receiptDependentIds;
     this.acceptedProposals = acceptedProposals;
     seniority = new Seniority(acceptedProposals);
     this.graph = graph;
@@ -66,15 +80,18 @@ final class Resolution {
   }
 
   /**
-   * Includes a new {@code record} in constant time. Returns false if a revocation may affect the
-   * record, or the reverse; this resolution is then out of date.
+   * Includes a new {@code record} in a time that does not depend on the history. Returns false if
+   * it may interact with a revocation; this resolution is then out of date.
    */
   boolean tryInclude(RecordNode record) {
     ControlRecord content = record.content;
-    if (content.hasRevocation()
+    Revocation revocation =
+        content.hasRevocation() ? graph.revocations.get(graph.revocations.size() - 1) : null;
+    if ((revocation != null && !isUncontested(revocation))
+        || (content.hasRevocationReceipt()
+            && mayNeedReceipt(content.getRevocationReceipt().getRevocationRecordsList()))
         || content.hasConfirmation()
         || content.hasAttestation()
-        || content.hasRevocationReceipt()
         || content.hasSeniorRemoval()
         || content.hasRecoveryKey()
         || content.hasEndorsement()) {
@@ -85,7 +102,7 @@ final class Resolution {
       return false;
     }
     for (Node dependency : record.dependencies) {
-      if (!isActive(dependency) || unconfirmedGrants.contains(dependency)) {
+      if (!isActive(dependency) || contestedGrants.contains(dependency)) {
         return false;
       }
     }
@@ -106,7 +123,47 @@ final class Resolution {
       }
     }
     markValid(record);
+    if (revocation != null) {
+      appliedRevocations.add(record);
+      revokedGrants.addAll(revocation.devices());
+      rankedFormerGrants.addAll(revocation.devices());
+      contestedGrants.addAll(revocation.devices());
+      revokedInvitations.addAll(revocation.invitations());
+    }
     return true;
+  }
+
+  /**
+   * Returns whether {@code revocation} has the same effect at any step of the resolver, and none on
+   * the other steps: it voids no record, and ends no grant of a member that has ever been an admin.
+   */
+  private boolean isUncontested(Revocation revocation) {
+    RecordNode source = revocation.source();
+    if (source.hasLegacyAction()
+        || !revocation.roles().isEmpty()
+        || !graph.proposals.isEmpty()
+        || !ignoredResignations.isEmpty()
+        || graph.attestations.containsKey(source.id)
+        || (graph.oldGrantsByLinkedGrant.containsKey(revocation.author().device())
+            && !graph.confirmations.isEmpty())) {
+      return false;
+    }
+    for (DeviceGrant device : revocation.devices()) {
+      if (!isActive(device)
+          || contestedGrants.contains(device)
+          || device.member.hasBeenAdmin()
+          || !revocation.listUnseenRecords(device).isEmpty()) {
+        return false;
+      }
+    }
+    return revocation.invitations().stream()
+        .flatMap(invitation -> invitation.admitted.stream())
+        .allMatch(grant -> revocation.seenIds().contains(grant.id));
+  }
+
+  private boolean mayNeedReceipt(List<ByteString> revocationIds) {
+    return !graph.proposals.isEmpty()
+        || revocationIds.stream().anyMatch(receiptDependentIds::contains);
   }
 
   boolean isValid(Node node) {
@@ -221,7 +278,7 @@ final class Resolution {
   private boolean canAffectRevocations(DeviceGrant grant) {
     return revokedInvitations.contains(grant.invitation)
         || grant.dependencies.size() > 1
-        || grant.member.roles.stream().anyMatch(role -> role.role == Role.ADMIN);
+        || grant.member.hasBeenAdmin();
   }
 
   /** A device that has used the recovery key belongs to the founder's member alone. */

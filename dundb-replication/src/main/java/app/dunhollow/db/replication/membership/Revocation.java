@@ -35,6 +35,25 @@ record Revocation(
     return new Revocation(source, author, ownDevices, List.of(), ownInvitations, seenIds);
   }
 
+  RevocationRecord getContent() {
+    return source.content.hasSeniorRemoval()
+        ? source.content.getSeniorRemoval().getRemoval()
+        : source.content.getRevocation();
+  }
+
+  /** Returns the other records under {@code grant} that the author had not seen. */
+  List<RecordNode> listUnseenRecords(Node grant) {
+    List<RecordNode> records = new ArrayList<>();
+    for (Node dependent : grant.dependents) {
+      if (dependent instanceof RecordNode record
+          && record != source
+          && !seenIds.contains(record.id)) {
+        records.add(record);
+      }
+    }
+    return records;
+  }
+
   boolean namesDeviceOf(MemberGrants member) {
     return devices.stream().anyMatch(device -> device.member == member);
   }

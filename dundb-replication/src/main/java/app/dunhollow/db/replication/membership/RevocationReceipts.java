@@ -19,15 +19,22 @@ public final class RevocationReceipts {
   /** Keeps a receipt within the size limit of a control record. */
   private static final int MAX_IDS_PER_RECEIPT = 10_000;
 
+  private static final int MAX_DEFERRED_COUNT = 100;
+
   private final Membership membership;
   private final AuthorityGraph graph;
   private int reviewedCount;
 
-  /** Reviews the revocations that are added to {@code membership} from now on. */
+  /**
+   * Reviews the revocations that are added to {@code membership} from now on, and deferred ones.
+   */
   public RevocationReceipts(Membership membership) {
     this.membership = membership;
     graph = membership.getGraph();
     reviewedCount = graph.revocations.size();
+    while (reviewedCount > 0 && isDeferrable(graph.revocations.get(reviewedCount - 1))) {
+      reviewedCount--;
+    }
   }
 
   /**
@@ -40,7 +47,42 @@ public final class RevocationReceipts {
       return false;
     }
     ControlRecord content = Membership.parseRecord(payload);
-    return content == null || !content.hasRevocationReceipt();
+    return content == null || !(content.hasRevocationReceipt() || continuesSeries(content));
+  }
+
+  /**
+   * Returns whether {@link #createRecord} may wait briefly, so that one receipt covers a series of
+   * removals. Only a host waits, for removals that another host has signed.
+   */
+  public boolean mayDefer(MachineId self) {
+    return reviewedCount < graph.revocations.size() && isDeferring() && membership.isHost(self);
+  }
+
+  /** Such a record cannot void the deferred ones. */
+  private boolean continuesSeries(ControlRecord content) {
+    ByteString authorGrant = graph.revocations.get(reviewedCount).author().device().id;
+    return content.hasRevocation()
+        && content.getDeviceGrant().equals(authorGrant)
+        && content.getRevocation().getRoleGrantsCount() == 0
+        && !content.getRevocation().getDeviceGrantsList().contains(authorGrant)
+        && isDeferring();
+  }
+
+  private boolean isDeferring() {
+    List<Revocation> pending = graph.revocations.subList(reviewedCount, graph.revocations.size());
+    return pending.size() <= MAX_DEFERRED_COUNT && pending.stream().allMatch(this::isDeferrable);
+  }
+
+  private boolean isDeferrable(Revocation revocation) {
+    return revocation.source().arrivalIndex > membership.getLastNonRemovalIndex()
+        && revocation.source().content.hasRevocation()
+        && revocation.author().isAdmin()
+        && revocation.author().equals(graph.revocations.get(graph.revocations.size() - 1).author())
+        && revocation.roles().isEmpty()
+        && !revocation.devices().isEmpty()
+        && revocation.devices().stream().noneMatch(device -> device.member.hasBeenAdmin())
+        && graph.revocationReceipts.getOrDefault(revocation.source().id, List.of()).stream()
+            .anyMatch(receipt -> receipt.authority == null);
   }
 
   /**

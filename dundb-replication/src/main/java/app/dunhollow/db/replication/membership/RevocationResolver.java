@@ -57,7 +57,7 @@ final class RevocationResolver {
 
   private RevocationResolver(
       AuthorityGraph graph,
-      List<Proposal> acceptedProposals,
+      Resolution resolution,
       Set<ByteString> confirmationIds,
       Map<RecordNode, Set<MachineId>> receiptSigners,
       Set<DeviceGrant> surplusGrants,
@@ -66,7 +66,7 @@ final class RevocationResolver {
     this.graph = graph;
     this.receiptSigners = receiptSigners;
     this.confirmationIds = confirmationIds;
-    resolution = new Resolution(graph, acceptedProposals);
+    this.resolution = resolution;
     targets = new RevocationTargets(graph, resolution, receiptSigners);
     resolution.revokedGrants.addAll(priorEffects.revokedGrants());
     resolution.excludedNodes.addAll(priorEffects.excludedNodes());
@@ -94,11 +94,13 @@ final class RevocationResolver {
     Map<RecordNode, Set<MachineId>> receiptSigners = new HashMap<>();
     PriorEffects priorEffects = new PriorEffects();
     IgnoredResignations resignations = new IgnoredResignations(graph, revocations, order);
+    Resolution resolution = null;
     while (true) {
+      resolution = new Resolution(graph, acceptedProposals, resolution);
       RevocationResolver pass =
           new RevocationResolver(
               graph,
-              acceptedProposals,
+              resolution,
               confirmationIds,
               receiptSigners,
               surplusGrants,
@@ -180,6 +182,7 @@ final class RevocationResolver {
       if (resolution.excludedNodes.contains(revocation.source())
           || revocation.devices().stream()
               .anyMatch(device -> targets.dependsOnReceipts(revocation, device))) {
+        resolution.receiptDependentIds.add(revocation.source().id);
         for (MachineId signer : RevocationReceipts.findSigners(graph, resolution, revocation)) {
           changed |=
               receiptSigners
@@ -422,16 +425,9 @@ final class RevocationResolver {
     return joiners;
   }
 
-  private static List<RecordNode> findUnseenRecords(Node grant, Revocation revocation) {
-    List<RecordNode> records = new ArrayList<>();
-    for (Node dependent : grant.dependents) {
-      if (dependent instanceof RecordNode record
-          && record != revocation.source()
-          && !revocation.seenIds().contains(record.id)) {
-        records.add(record);
-      }
-    }
-    return records;
+  private List<RecordNode> findUnseenRecords(Node grant, Revocation revocation) {
+    resolution.contestedGrants.add(grant);
+    return revocation.listUnseenRecords(grant);
   }
 
   /**

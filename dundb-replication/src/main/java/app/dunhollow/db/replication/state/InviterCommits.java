@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.InvitationSequences;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
@@ -44,7 +45,11 @@ public final class InviterCommits {
     if (state.getApplier() != null) {
       state.getApplier().getLaterFormats().limitInvitation(invitation);
     }
-    return content.toBuilder().setInvitation(invitation).build().toByteString();
+    return content.toBuilder()
+        .setInvitation(
+            InvitationSequences.compactTerms(state.getMembership(), inviter, invitation.build()))
+        .build()
+        .toByteString();
   }
 
   static long toAuthorKey(MachineId author) {

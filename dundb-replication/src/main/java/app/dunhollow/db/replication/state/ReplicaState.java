@@ -388,9 +388,9 @@ public final class ReplicaState {
     return entry;
   }
 
-  /** Appends the receipts and attestations that this machine owes for new revocations. */
-  public void reviewRevocations() {
-    requireNonNull(reviewer).appendOwedRecords();
+  /** Requires the founding record. */
+  public RevocationReviewer getReviewer() {
+    return requireNonNull(reviewer);
   }
 
   /**

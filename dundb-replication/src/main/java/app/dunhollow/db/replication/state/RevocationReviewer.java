@@ -8,19 +8,24 @@ import app.dunhollow.db.replication.membership.FollowUpRevocations;
 import app.dunhollow.db.replication.membership.RevocationReceipts;
 import app.dunhollow.db.replication.proto.GateRecord;
 import com.google.protobuf.ByteString;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Appends the receipts, attestations, endorsements and follow-up revocations that one machine owes
  * for the revocations and proposals that it stores.
  */
-final class RevocationReviewer {
+public final class RevocationReviewer {
+  /** Every joiner downloads each receipt. See journal/former-members.md. */
+  private static final long RECEIPT_DELAY_MILLIS = 500;
+
   private final ReplicaState state;
   private final MachineId self;
   private final RevocationReceipts receipts;
   private final Attestations attestations;
+  private long receiptMillis = Long.MAX_VALUE;
 
-  /** Skips the stored revocations, each of which was committed together with its review. */
+  /** Skips the stored revocations that were committed together with their review. */
   RevocationReviewer(ReplicaState state, MachineId self) {
     this.state = state;
     this.self = self;
@@ -31,12 +36,30 @@ final class RevocationReviewer {
   /** Appends a receipt if it must precede the received {@code entry} in the log. */
   void appendReceiptBefore(Entry entry) {
     if (entry.isControl() && receipts.isDueBefore(entry.getPayload())) {
-      appendUnlessJoining(receipts.createRecord(self));
+      appendReceipt();
     }
   }
 
-  void appendOwedRecords() {
+  /** {@code pollDeadline} returns whether a monotonic time has passed, and else sets a timer. */
+  public void appendReceiptIfDue(LongPredicate pollDeadline) {
+    if (receiptMillis != Long.MAX_VALUE && pollDeadline.test(receiptMillis)) {
+      appendReceipt();
+    }
+  }
+
+  private void appendReceipt() {
+    receiptMillis = Long.MAX_VALUE;
     appendUnlessJoining(receipts.createRecord(self));
+  }
+
+  /** Appends what this machine owes for new revocations. */
+  public void appendOwedRecords() {
+    if (receipts.mayDefer(self)) {
+      long nowMillis = state.getMachine().environment().clock().getMonotonicMillis();
+      receiptMillis = Math.min(receiptMillis, nowMillis + RECEIPT_DELAY_MILLIS);
+    } else {
+      appendReceipt();
+    }
     attestations.createRecords(self).forEach(this::appendUnlessJoining);
     new Endorsements(state.getMembership()).createRecords(self).forEach(this::appendUnlessJoining);
     if (state.getGate().isSynced()) {

@@ -14,7 +14,10 @@ import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.keys.KeyRing;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class ControlReplica {
   /** A control entry as the log delivers it. */
   public record ControlEntry(ByteString hash, MachineId author, ByteString payload) {}
+
+  /** Comparing after every record on every replica would dominate the time of the tests. */
+  private static final int COMPARISON_INTERVAL = 10;
 
   public final Identity identity;
   public final Membership membership;
@@ -207,9 +213,49 @@ public final class ControlReplica {
 
   private void addEntry(ControlEntry entry) {
     if (entries.add(entry)) {
-      membership.addRecord(entry.hash(), entry.author(), entry.payload());
       // A query after each record exercises the incremental path, as a replica does.
-      membership.getRole(getId());
+      if (entries.size() % COMPARISON_INTERVAL == 0) {
+        addAndCompare(membership, entry);
+      } else {
+        membership.addRecord(entry.hash(), entry.author(), entry.payload());
+        membership.getRole(getId());
+      }
     }
+  }
+
+  /** Adds {@code entry}, and compares an incrementally updated resolution with a new one. */
+  static void addAndCompare(Membership membership, ControlEntry entry) {
+    Resolution previous = membership.getResolution();
+    membership.addRecord(entry.hash(), entry.author(), entry.payload());
+    Resolution actual = membership.getResolution();
+    AuthorityGraph graph = membership.getGraph();
+    if (actual != previous || graph.revocations.isEmpty()) {
+      return;
+    }
+    Resolution expected = ProposalResolver.resolve(graph);
+    assertThat(describeResolution(actual, graph)).isEqualTo(describeResolution(expected, graph));
+  }
+
+  private static List<Object> describeResolution(Resolution resolution, AuthorityGraph graph) {
+    Set<Node> validNodes = new HashSet<>();
+    Deque<Node> queue = new ArrayDeque<>(graph.deviceGrants.values());
+    queue.addAll(graph.roleGrants.values());
+    queue.add(graph.root);
+    for (Node node = queue.poll(); node != null; node = queue.poll()) {
+      if (resolution.isValid(node) && validNodes.add(node)) {
+        queue.addAll(node.dependents);
+      }
+    }
+    return List.of(
+        validNodes,
+        resolution.revokedGrants,
+        resolution.revokedInvitations,
+        resolution.unconfirmedGrants,
+        resolution.ignoredResignations,
+        resolution.appliedRevocations,
+        resolution.rankedFormerGrants,
+        resolution.surplusGrants,
+        resolution.excludedNodes,
+        resolution.acceptedProposals);
   }
 }

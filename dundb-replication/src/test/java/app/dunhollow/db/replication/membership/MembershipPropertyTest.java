@@ -34,6 +34,7 @@ class MembershipPropertyTest {
   private final List<Invitation> recoveryKeys = new ArrayList<>();
   private ControlGroup group;
   private Random random;
+  private Runnable prepareGroup = () -> {};
 
   static LongStream getSeeds() {
     LongStream formerFailures = LongStream.of(99, 220, 247, 252, 361, 459, 599, 817);
@@ -79,6 +80,35 @@ class MembershipPropertyTest {
         });
   }
 
+  /** Most removals here name writers and readers, and use the compact lists of level 2. */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void invariantsHoldWithManyFormerMembersAtLevelTwo(long seed) {
+    prepareGroup =
+        () -> {
+          group.founder.applyEdit(editor -> editor.createLevelRecord(2));
+          for (int index = 0; index < 9; index++) {
+            group.founder.removeDevice(group.addMember(group.founder, Role.WRITER));
+          }
+          for (int index = 0; index < 6; index++) {
+            devices.add(group.addMember(group.founder, index < 4 ? Role.WRITER : Role.READER));
+          }
+        };
+    checkRandomHistory(
+        new ControlGroup(seed, /* hosted= */ seed % 2 == 0),
+        device -> {
+          ControlReplica target = selectRandom(devices);
+          switch (random.nextInt(8)) {
+            case 0 -> selectRandom(devices.subList(0, 4)).removeDevice(target);
+            case 1 -> group.syncThroughHosts(device, target);
+            case 2 -> restoreDevice(device);
+            default -> runRandomOperation(device);
+          }
+          devices.forEach(ControlReplica::reviewRevocations);
+          device.appendFollowUps();
+        });
+  }
+
   private void checkRandomHistory(long seed, Consumer<ControlReplica> operation) {
     checkRandomHistory(new ControlGroup(seed), operation);
   }
@@ -91,6 +121,7 @@ class MembershipPropertyTest {
     for (int index = 0; index < 3; index++) {
       devices.add(group.addMember(selectRandom(devices), Role.ADMIN));
     }
+    prepareGroup.run();
     syncEverything();
     for (int step = 0; step < STEP_COUNT; step++) {
       ControlReplica device = selectRandom(devices);
@@ -245,7 +276,15 @@ class MembershipPropertyTest {
     entries.addAll(group.founder.getEntries());
     Collections.shuffle(entries, random);
     Membership expected = new Membership(group.founding);
-    entries.forEach(entry -> expected.addRecord(entry.hash(), entry.author(), entry.payload()));
+    Membership incremental = new Membership(group.founding);
+    for (ControlEntry entry : entries) {
+      expected.addRecord(entry.hash(), entry.author(), entry.payload());
+      ControlReplica.addAndCompare(incremental, entry);
+    }
+    for (ControlReplica device : devices.subList(0, 2)) {
+      Membership inOrder = new Membership(group.founding);
+      device.getEntries().forEach(entry -> ControlReplica.addAndCompare(inOrder, entry));
+    }
     for (ControlReplica device : devices) {
       assertThat(device.membership.getMembers()).isEqualTo(expected.getMembers());
       assertThat(device.membership.getInvitations()).isEqualTo(expected.getInvitations());
