@@ -141,7 +141,7 @@ final class DeviceEngine extends SyncEngine {
       beginJoin(resumedInvitation);
     }
     maintenance.appendDueRecords();
-    levels.appendDueRecord();
+    levels.appendDueRecords();
     limitedAdmissions.proposeClaims();
     if (joiner != null
         && phase == GateRecord.Phase.JOINING

@@ -60,6 +60,10 @@ public final class LevelRaiser implements SyncComponent {
   private final Map<SyncSession, Exchange> exchanges = new LinkedHashMap<>(0);
   private long membershipVersion;
   private boolean needsRepetition;
+  private boolean needsAnnouncement;
+
+  /** Two clones with different features would otherwise overwrite each other without end. */
+  private boolean hasAnnounced;
 
   /** Without this device, whose record may be out of date. */
   private List<MachineId> outdatedDevices = List.of();
@@ -98,12 +102,20 @@ public final class LevelRaiser implements SyncComponent {
     return new FeatureLevelStatus(state.getMembership().getFeatureLevel(), devices, hosts);
   }
 
-  /** Appends the level record if it is due. */
-  public void appendDueRecord() {
+  /** Appends the records that are due. None is without a peer, so a group opens on a full disk. */
+  public void appendDueRecords() {
     if (!state.canSync()) {
       return;
     }
     readMembership();
+    if (needsAnnouncement
+        && !state.hasSwitchedKey()
+        && sessions.stream().anyMatch(SyncSession::isUsable)) {
+      hasAnnounced = true;
+      state.appendControl(
+          new DeviceLevels(state.getMembership())
+              .createAnnouncement(state.getSelf(), state.getMachine().features()));
+    }
     boolean due =
         (needsRepetition || canRaise())
             && canWriteRecord()
@@ -226,6 +238,8 @@ public final class LevelRaiser implements SyncComponent {
       membershipVersion = state.getMembershipVersion();
       DeviceLevels levels = new DeviceLevels(state.getMembership());
       needsRepetition = levels.needsRepetition();
+      needsAnnouncement =
+          !hasAnnounced && levels.needsAnnouncement(state.getSelf(), state.getMachine().features());
       List<MachineId> devices = levels.listOutdatedDevices();
       devices.remove(state.getSelf());
       // The first review of a group, and the review of a new device, must not wait for a day.

@@ -6,7 +6,6 @@ import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.join.MemberRedemption;
-import app.dunhollow.db.replication.membership.DeviceLevels;
 import app.dunhollow.db.replication.state.OwnAddresses;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -29,11 +28,6 @@ public final class MemberMaintenance {
   private final List<Cancellable> relayRegistrations = new ArrayList<>();
   private final WriterListings listings;
   private boolean started;
-
-  /**
-   * Once per process, or two clones with different features would overwrite each other without end.
-   */
-  private boolean featuresAnnounced;
 
   /** The local addresses at the latest {@link #publishAddresses}. */
   private List<Address> localAddresses = List.of();
@@ -72,12 +66,6 @@ public final class MemberMaintenance {
                   !key.getIdentity().getId().equals(state.getSelf())
                       && state.isTrusted(key.getIdentity().getId()))
           .forEach(key -> registerAtRelays(key.getNetwork(), addresses));
-    }
-    if (!featuresAnnounced
-        && new DeviceLevels(state.getMembership())
-            .needsAnnouncement(state.getSelf(), state.getMachine().features())) {
-      featuresAnnounced = true;
-      publishAddresses();
     }
     redemption.retryEarlyInvitation();
     appendIfPresent(state.getKeyRing().createRequestRecord());

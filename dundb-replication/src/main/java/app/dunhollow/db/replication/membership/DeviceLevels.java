@@ -2,6 +2,8 @@ package app.dunhollow.db.replication.membership;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.membership.wire.AddressRecord;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,7 +37,21 @@ public final class DeviceLevels {
 
   /** Returns whether another device would misjudge {@code self}, which has {@code features}. */
   public boolean needsAnnouncement(MachineId self, FeatureSet features) {
-    return graph.grantsByDevice.size() > 1 && isRecordedAsOutdated(self) != isOutdated(features);
+    return graph.grantsByDevice.size() > 1
+        && isRecordedAsOutdated(self) != isOutdated(features)
+        && membership.getRole(self) != null;
+  }
+
+  /** Returns an address record of {@code self} that changes only its {@code features}. */
+  public ByteString createAnnouncement(MachineId self, FeatureSet features) {
+    return membership
+        .createRecordBuilder(null)
+        .setAddresses(
+            AddressRecord.newBuilder()
+                .addAllAddresses(graph.addresses.getUris(self))
+                .setFeatures(features.bits()))
+        .build()
+        .toByteString();
   }
 
   /**

@@ -420,14 +420,13 @@ public final class Membership {
   }
 
   /**
-   * Returns a record that publishes {@code addresses} and {@code features}, or null if needless.
+   * Returns a record that publishes {@code addresses} and {@code features}, or null if the
+   * addresses are already recorded.
    */
   public @Nullable ByteString createAddressRecord(
       MachineId self, List<Address> addresses, FeatureSet features) {
     List<String> uris = AddressBook.encodeAddresses(addresses);
-    if (getRole(self) == null
-        || (uris.equals(graph.addresses.getUris(self))
-            && !new DeviceLevels(this).needsAnnouncement(self, features))) {
+    if (getRole(self) == null || uris.equals(graph.addresses.getUris(self))) {
       return null;
     }
     return createRecordBuilder(null)

@@ -187,6 +187,19 @@ class LevelRaiserTest {
   }
 
   @Test
+  void upgradedDeviceOpensItsGroupOnAFullDisk() {
+    group = new TestGroup(0, 50, FeatureSet.NONE);
+    TestMachine member = group.addMember();
+    member.powerOff();
+    member.features = FeatureSet.ALL;
+    member.disk.full = true;
+
+    member.start();
+
+    assertThat(member.isWritable()).isTrue();
+  }
+
+  @Test
   void oneFastClockMakesNoDeviceAbsent() {
     group = new TestGroup(0, 50, CAPPED);
     TestMachine oldReader = addMember(FeatureSet.NONE, Role.READER);
