@@ -58,6 +58,10 @@ final class EngineHolder {
   private volatile long lastUseMillis = Long.MIN_VALUE / 2;
   private int leaseCount;
   private boolean closed;
+
+  /** Without this, a write after a dormant period would count as a migration after a restart. */
+  private boolean hasDeclaredSchema;
+
   private Cancellable watch = () -> {};
 
   /** A host that keeps reporting the same digest as changed must not cause a cycle of opens. */
@@ -307,6 +311,9 @@ final class EngineHolder {
     context.files().recoverDatabase(groupId, context.machine().environment());
     GroupEngine engine = createEngine();
     try {
+      if (hasDeclaredSchema) {
+        engine.markSchemaDeclared();
+      }
       if (!engine.resumeGroup()) {
         throw StorageException.forDamage("The database has no log record", null);
       }
@@ -328,6 +335,7 @@ final class EngineHolder {
       return null;
     }
     context.openGroups().removeHolder(this);
+    hasDeclaredSchema = engine.hasDeclaredSchema();
     DormantRecord record = DormantState.addStatus(replicaRecord, getName(), engine.getStatus());
     context.files().writeDormantRecord(groupId, record);
     return record;

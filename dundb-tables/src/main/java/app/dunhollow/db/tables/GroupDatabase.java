@@ -570,7 +570,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return new TableChanges(tableNames, Map.of(), store.getCatalog(), true, true);
   }
 
-  TableStore getTableStore() {
+  public TableStore getTableStore() {
     return store;
   }
 

@@ -29,6 +29,10 @@ final class DeferredMigrations {
     statementsByName.put(name, List.copyOf(statements));
   }
 
+  boolean isEmpty() {
+    return statementsByName.isEmpty();
+  }
+
   /** Call before a local transaction. */
   void runIfPromoted() {
     while (!statementsByName.isEmpty()

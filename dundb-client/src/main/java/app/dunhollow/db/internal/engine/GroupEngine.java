@@ -428,6 +428,16 @@ public final class GroupEngine {
         });
   }
 
+  /** Returns whether the app has called ensureSchema. Call it after the close. */
+  public boolean hasDeclaredSchema() {
+    return database.getTableStore().hasDeclaredSchema();
+  }
+
+  /** Call before {@link #resumeGroup} if this process has declared to an earlier engine. */
+  public void markSchemaDeclared() {
+    database.getTableStore().markSchemaDeclared();
+  }
+
   /** Closes the file as {@link Replica#closeIfDormant} decides. Waits for no transaction. */
   public @Nullable DormantRecord closeIfDormant(Predicate<DormantRecord> condition) {
     if (!lock.tryAcquire()) {
@@ -435,7 +445,10 @@ public final class GroupEngine {
     }
     DormantRecord record = null;
     try {
-      if (!repair.isPending() && !lateRows.isScheduled() && !reader.hasOpenCursors()) {
+      if (!repair.isPending()
+          && !lateRows.isScheduled()
+          && deferredMigrations.isEmpty()
+          && !reader.hasOpenCursors()) {
         record = replica.closeIfDormant(condition);
       }
       if (record != null) {

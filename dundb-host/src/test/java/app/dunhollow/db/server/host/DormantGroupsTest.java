@@ -109,6 +109,27 @@ class DormantGroupsTest {
   }
 
   @Test
+  void oldAppVersionKeepsItsDeclaredTriggerAfterItsGroupWasDormant() throws Exception {
+    Group member = joinFirstGroup();
+    Group group = device.getGroup(member.getId());
+    group.ensureSchema(
+        List.of(
+            SCHEMA.get(0),
+            "CREATE TABLE log (entry TEXT)",
+            "CREATE TRIGGER logged AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.id); END"));
+    group.execute("DROP TRIGGER logged");
+    group.ensureSchema(
+        List.of(
+            SCHEMA.get(0),
+            "CREATE TRIGGER logged AFTER INSERT ON notes BEGIN INSERT INTO log VALUES (new.id); END"));
+    waitUntilDormant(group.getId());
+
+    group.execute(INSERT, "late");
+
+    assertThat(group.query("SELECT * FROM log").rows()).hasSize(1);
+  }
+
+  @Test
   void memberReachesADormantGroupWhileTheHostsAreDown() throws Exception {
     device.close();
     device = Device.builder(directory.resolve("device")).listen("127.0.0.1:0").open();
