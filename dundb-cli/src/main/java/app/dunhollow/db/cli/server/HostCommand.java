@@ -1,5 +1,6 @@
 package app.dunhollow.db.cli.server;
 
+import app.dunhollow.db.server.host.NativeEd25519;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureCache;
@@ -74,6 +75,7 @@ public final class HostCommand extends ServerCommand {
             proxy.getUri(),
             FeatureSet.ALL.withMaxLevel(maxFeatureLevel));
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
+NativeEd25519.installInBackground();
     LinuxSegmentationOffload.installInBackground();
     Host host = closeOnStop(new Host(options));
     var unused = host.whenFailed().thenAccept(this::stopWithFailure);

@@ -5,11 +5,14 @@ import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import java.util.Random;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.jspecify.annotations.Nullable;
 
 /** An Ed25519 key pair. Signatures cover a hash from {@link Hashes}, which names their purpose. */
 public final class Identity {
   public static final int SEED_LENGTH = Ed25519.SECRET_KEY_SIZE;
   public static final int SIGNATURE_LENGTH = Ed25519.SIGNATURE_SIZE;
+
+  private static volatile @Nullable SignatureVerifier fastVerifier;
 
   private final byte[] seed;
   private final byte[] publicKey = new byte[Ed25519.PUBLIC_KEY_SIZE];
@@ -31,18 +34,24 @@ public final class Identity {
   public static boolean verifySignature(MachineId signer, ByteString hash, ByteString signature) {
     return signature.size() == SIGNATURE_LENGTH
         && SignatureCache.verifyOnce(
-            signer,
-            hash,
-            signature,
-            () ->
-                Ed25519.verify(
-                    signature.toByteArray(),
-                    0,
-                    signer.bytes().toByteArray(),
-                    0,
-                    hash.toByteArray(),
-                    0,
-                    hash.size()));
+            signer, hash, signature, () -> verifyUncached(signer, hash, signature));
+  }
+
+  /**
+   * Makes this process try {@code verifier} first, or no longer if that is null. It must check the
+   * equation of RFC 8032, with or without the cofactor, and refuse an unreduced signature. Its
+   * refusals are checked again, and so is the key, so every machine accepts the same signatures.
+   */
+  public static void setFastVerifier(@Nullable SignatureVerifier verifier) {
+    fastVerifier = verifier;
+  }
+
+  private static boolean verifyUncached(MachineId signer, ByteString hash, ByteString signature) {
+    byte[] key = signer.bytes().toByteArray();
+    SignatureVerifier verifier = fastVerifier;
+    return verifier != null && verifier.acceptSignature(signer, hash, signature)
+        ? Ed25519.validatePublicKeyPartial(key, 0)
+        : Ed25519.verify(signature.toByteArray(), 0, key, 0, hash.toByteArray(), 0, hash.size());
   }
 
   public MachineId getId() {
