@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import java.util.function.Consumer;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
@@ -59,6 +60,7 @@ final class WorkerPool implements Scheduler, AutoCloseable {
   private boolean batching;
   private boolean watchdogScheduled;
   private boolean closed;
+private volatile Consumer<Runnable> batchRunner = Runnable::run;
 
   WorkerPool(int maxWorkerCount, int backgroundThreadCount) {
     this.maxWorkerCount = maxWorkerCount;
@@ -99,6 +101,11 @@ final class WorkerPool implements Scheduler, AutoCloseable {
   @Override
   public boolean hasBackgroundThreads() {
     return true;
+  }
+
+  /** Lets each task send its messages itself, instead of waking a thread of {@code network}. */
+  void sendOnWorkers(Scheduler network) {
+    batchRunner = network::runBatch;
   }
 
   /** Returns the number of tasks that wait for a worker. */
@@ -168,8 +175,8 @@ final class WorkerPool implements Scheduler, AutoCloseable {
     void runTasks() {
       for (Runnable task = awaitTask(); task != null; task = awaitTask()) {
         try {
-          task.run();
-        } catch (RuntimeException e) {
+          batchRunner.accept(task);
+} catch (RuntimeException e) {
           LOG.error("Scheduled task failed", e);
         } catch (Error e) {
           replaceWorker();
