@@ -4,7 +4,6 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Scheduler;
-import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
@@ -13,6 +12,7 @@ import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.OrdinaryAdmissions;
 import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
@@ -25,15 +25,21 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A group's valid {@link HeadRecord} and its log. Confined to the group's executor. */
 record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
+  /** Authenticated entries, and the writers that they admit. */
+  record Additions(List<Entry> entries, List<MachineId> admittedDevices) {}
+
   /** Returns null unless {@code groupStore}, which {@code store} wraps, has a valid record. */
-  static @Nullable GroupHead load(GroupId groupId, RecordStore store, GroupStore groupStore) {
+  static @Nullable GroupHead load(GroupId groupId, RecordStore store, HostedStore groupStore) {
+    groupStore.prefetchRecords(RecordType.HEAD, RecordType.CONTROL);
     try {
       HeadRecord record = store.getMessageOrEmpty(RecordType.HEAD.createKey(), HeadRecord.parser());
-      if (!record.hasPrefix()) {
+      if (record.getLogEnd() == 0) {
         return null;
       }
       GroupHead head = new GroupHead(groupId, record, new EntryLog(store));
@@ -43,6 +49,8 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
           : null;
     } catch (CorruptRecordException e) {
       return null;
+    } finally {
+      groupStore.discardPrefetches();
     }
   }
 
@@ -67,13 +75,18 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   /**
    * Returns the authenticated entries, or null unless each is in the log or is an ordinary commit:
    * unsplit, by a present writer, within the quota, and directly after the only tip of its chain.
-   * The engine decides all other cases, and reports invalid input.
+   * So may be one of the {@link OrdinaryAdmissions} by {@code admitter}, a present host. The engine
+   * decides all other cases, and reports invalid input.
    */
-  @Nullable List<Entry> validateCommits(
-      List<ByteString> serializedEntries, boolean fromHost, Scheduler scheduler) {
+  @Nullable Additions validateEntries(
+      List<ByteString> serializedEntries,
+      boolean fromHost,
+      @Nullable MachineId admitter,
+      Scheduler scheduler) {
     Ancestry ancestry = log.getAncestry();
     List<Entry> entries = new ArrayList<>(serializedEntries.size());
     Map<ChainId, List<EntryId>> tips = new HashMap<>();
+    List<MachineId> admittedDevices = new ArrayList<>(0);
     long remainingBytes = getRemainingQuotaBytes();
     try {
       for (ByteString bytes : serializedEntries) {
@@ -83,25 +96,59 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
           ChainId chain = entry.getId().chain();
           List<EntryId> parents = tips.computeIfAbsent(chain, ancestry::getTips);
           remainingBytes -= bytes.size();
-          if (entry.getKind() != Entry.KIND_COMMIT
-              || !isWriter(entry.getAuthor())
+          MachineId admitted =
+              entry.isControl() && entry.getAuthor().equals(admitter)
+                  ? OrdinaryAdmissions.findAdmittedDevice(
+                      groupId, entry.getPayload(), record.getInvitationsList())
+                  : null;
+          boolean ordinaryCommit =
+              entry.getKind() == Entry.KIND_COMMIT
+                  && (isWriter(entry.getAuthor()) || admittedDevices.contains(entry.getAuthor()));
+          if ((admitted == null && !ordinaryCommit)
               || parents.size() > 1
               || !parents.equals(entry.getParents())
               || (remainingBytes < 0 && !fromHost)) {
             return null;
           }
           tips.put(chain, List.of(entry.getId()));
+          if (admitted != null) {
+            admittedDevices.add(admitted);
+          }
         }
       }
       EntryValidator.verifySignatures(entries, ancestry, fromHost, scheduler);
-      return entries;
+      return new Additions(entries, admittedDevices);
     } catch (RefusedInputException e) {
       return null;
     }
   }
 
+  /**
+   * Appends {@code additions}, and returns the head after them, which it saves in {@code store}.
+   */
+  GroupHead appendEntries(Additions additions, RecordStore store) {
+    appendNewEntries(additions.entries());
+    if (additions.admittedDevices().isEmpty()) {
+      return this;
+    }
+    Set<ByteString> writers = new TreeSet<>(Bytes.ORDER);
+    writers.addAll(record.getWritersList());
+    additions.admittedDevices().forEach(device -> writers.add(device.bytes()));
+    HeadRecord newRecord =
+        record.toBuilder()
+            .setLogEnd(log.getEnd())
+            .setControlBytes(log.getControlBytes())
+            .clearWriters()
+            .addAllWriters(writers)
+            .setHasUnresolvedAdmission(true)
+            .setDevicesNeedEngine(true)
+            .build();
+    store.putMessage(RecordType.HEAD.createKey(), newRecord);
+    return new GroupHead(groupId, newRecord, log);
+  }
+
   /** Appends those of the validated {@code entries} that the log lacks. */
-  void appendCommits(List<Entry> entries) {
+  void appendNewEntries(List<Entry> entries) {
     for (Entry entry : entries) {
       if (!log.getAncestry().containsEntry(entry.getId())) {
         log.appendEntry(entry, /* staged= */ false);
@@ -121,7 +168,8 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   }
 
   private boolean matchesLog() {
-    return log.getAncestry().hasOnlyCommitsAfter(record.getPrefix().getPosition())
-        && log.hasPrefix(record.getPrefix());
+    return log.getControlBytes() == record.getControlBytes()
+        && log.getEnd() >= record.getLogEnd()
+        && !log.getAncestry().hasSnapshotAfter(record.getLogEnd());
   }
 }

@@ -6,14 +6,12 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.PeerStream;
-import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.engine.GroupHandover;
-import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
@@ -40,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadReplica {
   private final Machine machine;
   private final GroupId groupId;
-  private final GroupStore groupStore;
+  private final HostedStore groupStore;
   private final HostPolicy policy;
   private final GroupForwarder forwarder;
 
@@ -69,7 +67,7 @@ final class HeadReplica {
   HeadReplica(
       Machine machine,
       GroupId groupId,
-      GroupStore groupStore,
+      HostedStore groupStore,
       HostPolicy policy,
       GroupForwarder forwarder) {
     this.machine = machine;
@@ -174,18 +172,21 @@ final class HeadReplica {
       return false;
     }
     try {
-      List<Entry> entries =
-          loaded.validateCommits(
-              append.getEntriesList(), /* fromHost= */ true, machine.environment().scheduler());
-      if (entries == null
+      GroupHead.Additions additions =
+          loaded.validateEntries(
+              append.getEntriesList(),
+              /* fromHost= */ true,
+              sessions.isEmpty() ? host : null,
+              machine.environment().scheduler());
+      if (additions == null
           || !loaded
               .log()
               .getAncestry()
-              .computeFrontierHash(entries)
+              .computeFrontierHash(additions.entries())
               .equals(append.getFrontierHash())) {
         return false;
       }
-      loaded.appendCommits(entries);
+      head = loaded.appendEntries(additions, getStore());
     } catch (CorruptRecordException e) {
       return false;
     }

@@ -10,7 +10,6 @@ import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Coverage;
-import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
@@ -222,16 +221,19 @@ final class HeadSession {
 
   private boolean tryAppend(Batch batch, GroupHead head) {
     List<EntryId> assumedIds = findIds(batch.getAssumedList());
-    List<Entry> entries =
+    GroupHead.Additions additions =
         assumedIds != null && head.log().getAncestry().containsAll(assumedIds)
-            ? head.validateCommits(
-                batch.getEntriesList(), /* fromHost= */ false, machine.environment().scheduler())
+            ? head.validateEntries(
+                batch.getEntriesList(),
+                /* fromHost= */ false,
+                /* admitter= */ null,
+                machine.environment().scheduler())
             : null;
-    if (entries == null) {
+    if (additions == null) {
       return false;
     }
-    head.appendCommits(entries);
-    entries.forEach(entry -> getCoverage(head).addEntry(entry.getId()));
+    head.appendNewEntries(additions.entries());
+    additions.entries().forEach(entry -> getCoverage(head).addEntry(entry.getId()));
     return true;
   }
 

@@ -76,7 +76,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       Environment environment = Environment.forProduction(scheduler);
       SessionNetwork network = transport.getNetwork();
       network.followPeerModes();
-scheduler.sendOnWorkers(network.getScheduler());
+      scheduler.sendOnWorkers(network.getScheduler());
       service =
           new HostService(
               new Machine(options.key(), environment, network)

@@ -25,9 +25,6 @@ import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +57,7 @@ final class HostedGroup implements ReplicaListener {
   private final MachineId self;
   private final Clock clock;
   private final GroupId groupId;
+  private final HostedStore store;
   private final GroupForwarder forwarder;
   private final Replica replica;
   private final HeadReplica head;
@@ -91,10 +89,15 @@ final class HostedGroup implements ReplicaListener {
     this.clock = machine.environment().clock();
     this.groupId = groupId;
     lastSaveMillis = clock.getMonotonicMillis();
-    GroupStore digestingStore = new DigestingStore(store);
+    this.store =
+        new HostedStore(
+            store,
+            owner.getCommitter(),
+            this::findDigest,
+            () -> owner.getListener().onCommitFailed(groupId));
     forwarder = new GroupForwarder(groupId, owner.getSender(), this::tryExecute, this::requestPass);
-    replica = Replica.forHost(machine, groupId, digestingStore, policy, forwarder, this);
-    head = new HeadReplica(machine, groupId, digestingStore, policy, forwarder);
+    replica = Replica.forHost(machine, groupId, this.store, policy, forwarder, this);
+    head = new HeadReplica(machine, groupId, this.store, policy, forwarder);
   }
 
   /** Its methods other than {@code getExecutor} need a task of {@link #executeWithEngine}. */
@@ -197,11 +200,13 @@ final class HostedGroup implements ReplicaListener {
 
   @Override
   public void onPassFinished() {
+    store.discardPrefetches();
     scheduleTimer(QUIET_MILLIS);
   }
 
   @Override
   public void onIdle() {
+    store.discardPrefetches();
     if (stored && used) {
       scheduleTimer(QUIET_MILLIS);
     } else {
@@ -265,6 +270,10 @@ final class HostedGroup implements ReplicaListener {
         });
   }
 
+  private @Nullable ByteString findDigest() {
+    return engineStreams == null ? head.findDigest() : computeDigest();
+  }
+
   private boolean finishHeadPass() {
     return head.finishPass(owner.getHeadObserver());
   }
@@ -273,6 +282,8 @@ final class HostedGroup implements ReplicaListener {
     engineStreams = new LinkedHashMap<>(2);
     lastUseMillis = clock.getMonotonicMillis();
     owner.recordEngineStart();
+    store.prefetchRecords(RecordType.BRANCH, RecordType.INDEX);
+    store.prefetchRecords(RecordType.MANIFEST, RecordType.LOG);
     scheduleTimer(QUIET_MILLIS);
     head.handOver((stream, session) -> addEngineStream(stream, replica.resumeSession(session)));
     if (forwarder.isPending()) {
@@ -429,95 +440,6 @@ final class HostedGroup implements ReplicaListener {
     } else if (engineStreams == null || engineStreams.isEmpty()) {
       // The queued tasks may cause no pass.
       scheduleTimer(QUIET_MILLIS);
-    }
-  }
-
-  /** Stores the digest atomically with the records that change it. */
-  private final class DigestingStore implements GroupStore {
-    private final GroupStore store;
-    private ByteString storedDigest = ByteString.EMPTY;
-
-    DigestingStore(GroupStore store) {
-      this.store = store;
-    }
-
-    @Override
-    public @Nullable ByteString get(ByteString key) {
-      return store.get(key);
-    }
-
-    @Override
-    public void scan(
-        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
-      store.scan(startKey, endKey, visitor);
-    }
-
-    @Override
-    public void commit(SortedMap<ByteString, ByteString> changes) {
-      try {
-        if (needsSync(changes)) {
-          store.commit(addDigest(changes));
-        } else {
-          store.commitWithoutSync(addDigest(changes));
-        }
-      } catch (StorageException e) {
-        recordFailure();
-        throw e;
-      }
-    }
-
-    @Override
-    public boolean commitsAsynchronously() {
-      return true;
-    }
-
-    @Override
-    public void beginCommit(
-        SortedMap<ByteString, ByteString> changes, Consumer<@Nullable RuntimeException> callback) {
-      boolean sync = needsSync(changes);
-      owner
-          .getCommitter()
-          .submitCommit(
-              new HostStorage.Write(store, addDigest(changes)),
-              sync,
-              failure -> {
-                if (failure != null) {
-                  recordFailure();
-                }
-                callback.accept(failure);
-              });
-    }
-
-    private static boolean needsSync(SortedMap<ByteString, ByteString> changes) {
-      return !changes.keySet().stream().allMatch(RecordType::isExpendable);
-    }
-
-    private SortedMap<ByteString, ByteString> addDigest(SortedMap<ByteString, ByteString> changes) {
-
-      ByteString digest = engineStreams == null ? head.findDigest() : computeDigest();
-      SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
-      if (digest != null && !digest.equals(storedDigest)) {
-        allChanges.put(HostStorage.DIGEST_KEY, digest);
-        storedDigest = digest;
-      }
-      // A truncation or a download can leave the head record's prefix intact.
-      if (!changes.keySet().stream().allMatch(DigestingStore::keepsHeadRecord)) {
-        allChanges.put(RecordType.HEAD.createKey(), ByteString.EMPTY);
-      }
-      return allChanges;
-    }
-
-    private static boolean keepsHeadRecord(ByteString key) {
-      return RecordType.LOG.matchesKey(key)
-          || RecordType.INDEX.matchesKey(key)
-          || RecordType.BRANCH.matchesKey(key)
-          || RecordType.CONTROL.matchesKey(key)
-          || RecordType.isExpendable(key);
-    }
-
-    private void recordFailure() {
-      storedDigest = ByteString.EMPTY;
-      owner.getListener().onCommitFailed(groupId);
     }
   }
 }

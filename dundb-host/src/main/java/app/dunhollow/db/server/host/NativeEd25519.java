@@ -64,7 +64,7 @@ public final class NativeEd25519 implements SignatureVerifier {
       verifier.update(hash.toByteArray());
       return verifier.verify(signature.toByteArray());
     } catch (GeneralSecurityException | RuntimeException e) {
-return false;
+      return false;
     }
   }
 }

@@ -57,6 +57,7 @@ public final class RocksDbEngine implements HostStorage {
   private static final ByteString SMALLEST_BYTE = ByteString.copyFrom(new byte[] {0});
   private static final long BLOCK_CACHE_BYTES = 256L * 1024 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final double MEMTABLE_BLOOM_RATIO = 0.02;
 
   /** Larger values, such as snapshot chunks, go to blob files, which compaction rarely rewrites. */
   private static final long MIN_BLOB_BYTES = 4096;
@@ -290,6 +291,10 @@ public final class RocksDbEngine implements HostStorage {
         .setCreateIfMissing(true)
         // Nearly every byte is a ciphertext, a hash or a signature.
         .setCompressionType(CompressionType.NO_COMPRESSION)
+        // A scan of one group skips the memtables and files that hold nothing of it.
+        .useFixedLengthPrefixExtractor(DATA_PREFIX.size() + GroupId.LENGTH)
+        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
+        .setMemtableWholeKeyFiltering(true)
         .setEnableBlobFiles(true)
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setEnableBlobGarbageCollection(true)
@@ -323,7 +328,10 @@ public final class RocksDbEngine implements HostStorage {
       ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor)
       throws RocksDBException {
     try (Slice upperBound = new Slice(endKey.toByteArray());
-        ReadOptions options = new ReadOptions().setIterateUpperBound(upperBound);
+        ReadOptions options =
+            new ReadOptions()
+                .setIterateUpperBound(upperBound)
+                .setTotalOrderSeek(!startKey.startsWith(DATA_PREFIX));
         RocksIterator iterator = database.newIterator(options)) {
       long keyCount = 0;
       iterator.seek(startKey.toByteArray());

@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.host;
 
-import java.util.function.Consumer;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.DaemonThreads;
@@ -10,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +60,7 @@ final class WorkerPool implements Scheduler, AutoCloseable {
   private boolean batching;
   private boolean watchdogScheduled;
   private boolean closed;
-private volatile Consumer<Runnable> batchRunner = Runnable::run;
+  private volatile Consumer<Runnable> batchRunner = Runnable::run;
 
   WorkerPool(int maxWorkerCount, int backgroundThreadCount) {
     this.maxWorkerCount = maxWorkerCount;
@@ -176,7 +176,7 @@ private volatile Consumer<Runnable> batchRunner = Runnable::run;
       for (Runnable task = awaitTask(); task != null; task = awaitTask()) {
         try {
           batchRunner.accept(task);
-} catch (RuntimeException e) {
+        } catch (RuntimeException e) {
           LOG.error("Scheduled task failed", e);
         } catch (Error e) {
           replaceWorker();

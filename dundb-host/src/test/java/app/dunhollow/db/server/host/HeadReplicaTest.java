@@ -76,6 +76,21 @@ class HeadReplicaTest {
   }
 
   @Test
+  void joinLoadsTheEngineOnOneHostAndAnotherThenServesTheJoiner() {
+    double loadCount = countEngineLoads();
+    VirtualDevice joiner = founder.startJoiner().awaitWritable();
+    joiner.writeText("second");
+    joiner.awaitReplicated();
+    fleet.awaitSettled(List.of(founder));
+    assertThat(countEngineLoads()).isEqualTo(loadCount + 1);
+
+    fleet.listOwners(founder.groupId).get(0).kill();
+    joiner.writeText("third");
+
+    fleet.waitUntil(() -> member.texts.contains("third"));
+  }
+
+  @Test
   void removalEndsTheSessionOfAnIdleDevice() {
     founder.removeDevice(member);
     founder.awaitReplicated();

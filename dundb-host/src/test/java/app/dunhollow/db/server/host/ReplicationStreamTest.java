@@ -3,11 +3,16 @@ package app.dunhollow.db.server.host;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.OrdinaryAdmissions;
+import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
+import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import app.dunhollow.db.server.proto.Append;
@@ -109,6 +114,26 @@ class ReplicationStreamTest {
 
     assertThat(sendAppend(owners.get(0), commit, List.of(commit))).isTrue();
     assertThat(readLog().getAncestry().containsEntry(commit.getId())).isTrue();
+  }
+
+  @Test
+  void admissionWithAWrongProofIsRefused() {
+    VirtualHost source = owners.get(0);
+    Membership membership = founder.replica.getMembership();
+    MachineId joiner = Identity.generate(fleet.random).getId();
+    AdmissionRecord.Builder admission =
+        AdmissionRecord.newBuilder()
+            .setInvitationRecord(
+                OrdinaryAdmissions.listInvitations(membership).get(0).getRecordId())
+            .setDevice(joiner.bytes())
+            .setProof(source.key.signHash(joiner.bytes()));
+    ByteString payload =
+        ControlRecord.newBuilder().setSequence(9).setAdmission(admission).build().toByteString();
+    Entry entry =
+        Entry.sign(
+            founder.groupId, source.key, Entry.KIND_CONTROL, List.of(), ByteString.EMPTY, payload);
+
+    assertThat(sendAppend(source, entry, List.of(entry))).isFalse();
   }
 
   private Entry signCommit(Identity author) {

@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.maintenance.SnapshotBuildTimer;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.OrdinaryAdmissions;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.HeadRecord;
@@ -37,7 +38,9 @@ public final class HeadBuilder {
     Membership membership = state.getMembership();
     HeadRecord.Builder head =
         HeadRecord.newBuilder()
-            .setPrefix(state.getLog().getPrefix())
+            .setLogEnd(state.getLog().getEnd())
+            .setControlBytes(state.getLog().getControlBytes())
+            .addAllInvitations(OrdinaryAdmissions.listInvitations(membership))
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .setListVersion(list.getVersion())
             .setMaxLogBytes(

@@ -84,17 +84,6 @@ public final class Ancestry {
         .anyMatch(record -> record.getFromSnapshot() && record.getFirstPosition() > position);
   }
 
-  /** Returns whether no control record and no snapshot follows log {@code position}. */
-  public boolean hasOnlyCommitsAfter(long position) {
-    for (BranchRecord record : branches) {
-      if ((record.getLast().getControl() && record.getLastPosition() > position)
-          || (record.getFromSnapshot() && record.getFirstPosition() > position)) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /** Returns the position of the first snapshot that added a tip, or 0. */
   public long getFirstSnapshotPosition() {
     return branches.stream()

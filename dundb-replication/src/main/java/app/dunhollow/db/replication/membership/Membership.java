@@ -476,6 +476,10 @@ public final class Membership {
         : graph.invitationsById.get(invitationId);
   }
 
+  boolean hasUnlinkedRecord() {
+    return linker.hasWaitingRecord();
+  }
+
   AuthorityGraph getGraph() {
     return graph;
   }

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
 import app.dunhollow.db.core.crypto.SignatureVerifier;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
@@ -54,11 +55,19 @@ final class RecordFilter {
   private boolean hasValidProof(AdmissionRecord admission) {
     InvitationGrant invitation = graph.invitationsByRecord.get(admission.getInvitationRecord());
     return invitation != null
-        && proofVerifier.acceptSignature(
-            invitation.publicKey,
-            JoinProofs.computeSignedHash(
-                graph.groupId, new MachineId(admission.getDevice()), admission.getGeneration()),
-            admission.getProof());
+        && hasValidProof(graph.groupId, invitation.publicKey, admission, proofVerifier);
+  }
+
+  static boolean hasValidProof(
+      GroupId groupId,
+      MachineId invitationKey,
+      AdmissionRecord admission,
+      SignatureVerifier verifier) {
+    return verifier.acceptSignature(
+        invitationKey,
+        JoinProofs.computeSignedHash(
+            groupId, new MachineId(admission.getDevice()), admission.getGeneration()),
+        admission.getProof());
   }
 
   /**

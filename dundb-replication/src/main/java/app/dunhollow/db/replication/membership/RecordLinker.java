@@ -413,6 +413,10 @@ final class RecordLinker {
     return new Authority(device, role);
   }
 
+  boolean hasWaitingRecord() {
+    return !waitingById.isEmpty();
+  }
+
   private void resumeWaiting(ByteString id) {
     List<RecordNode> records = waitingById.remove(id);
     if (records != null) {

@@ -19,8 +19,11 @@ import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.HeadBuilder;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.HeadRecord;
@@ -64,14 +67,17 @@ final class HeadCheck implements HeadObserver {
       return;
     }
     ReplicaState state = new ReplicaState(machine, groupId, getReplica(groupId).copyStore(), null);
+    if (head.getHasUnresolvedAdmission()) {
+      checkAdmissions(state, head);
+      return;
+    }
     HeadRecord expected =
         HeadBuilder.buildHead(state, createPolicy(groupId), head.getDevicesNeedEngine());
     Invariant.HEAD_EQUALS_ENGINE.check(
-        expected != null && expected.toBuilder().setPrefix(head.getPrefix()).build().equals(head),
+        expected != null && expected.toBuilder().setLogEnd(head.getLogEnd()).build().equals(head),
         () -> host + " has used the head record " + head + ", expected " + expected);
     host.world.trace.countStateIf(
-        state.getLog().getEnd() > head.getPrefix().getPosition(),
-        RareState.COMMIT_AFTER_HEAD_RECORD);
+        state.getLog().getEnd() > head.getLogEnd(), RareState.COMMIT_AFTER_HEAD_RECORD);
   }
 
   @Override
@@ -109,6 +115,22 @@ final class HeadCheck implements HeadObserver {
                 + entries.size()
                 + " entries, expected "
                 + answers);
+  }
+
+  /** The engine would have stored the same admissions, and commits of the same devices. */
+  private void checkAdmissions(ReplicaState state, HeadRecord head) {
+    host.world.trace.countState(RareState.ADMISSION_AFTER_HEAD_RECORD);
+    Membership membership = state.getMembership();
+    List<EntryItem> controls = state.getLog().readControlItems();
+    Entry admission = controls.get(controls.size() - 1).parseEntry(state.getGroupId());
+    state.getReviewer().appendOwedRecords();
+    Invariant.HEAD_EQUALS_ENGINE.check(
+        membership.acceptsRecord(admission.getAuthor(), admission.getPayload())
+            && state.getLog().isDurable()
+            && head.getDevicesNeedEngine()
+            && head.getWritersList().stream()
+                .allMatch(writer -> membership.couldCommit(new MachineId(writer), false)),
+        () -> host + " has stored an admission that its engine treats otherwise: " + head);
   }
 
   /** Runs an engine in a virtual world of its own, and returns its first messages to the device. */
