@@ -40,6 +40,20 @@ public interface HostPolicy {
     return FeatureSet.NONE;
   }
 
+  /**
+   * Returns {@code otherHosts} without one that is known to be down, if the rest still makes a
+   * majority of three. That host finds what it has missed by the summaries when it returns.
+   */
+  default List<Endpoint> omitUnreachableHost(List<Endpoint> otherHosts) {
+    if (otherHosts.size() != HostList.HOSTS_PER_GROUP - 1) {
+      return otherHosts;
+    }
+    if (isUnreachable(otherHosts.get(0).id())) {
+      return otherHosts.subList(1, 2);
+    }
+    return isUnreachable(otherHosts.get(1).id()) ? otherHosts.subList(0, 1) : otherHosts;
+  }
+
   /** Returns how many bytes of log the group may store. */
   long getQuotaBytes(Founding founding);
 

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import com.google.protobuf.ByteString;
 import java.util.function.Consumer;
@@ -51,8 +52,9 @@ final class GroupStream implements StreamListener {
     return channel != null && channel.isClosed();
   }
 
-  SessionHandover createHandover(SyncMessage opening, @Nullable Batch batch, boolean answered) {
-    return new SessionHandover(stream, opening, batch, answered, confirmed, stalled);
+  SessionHandover createHandover(
+      Route hostRoute, SyncMessage opening, @Nullable Batch batch, boolean answered) {
+    return new SessionHandover(stream, hostRoute, opening, batch, answered, confirmed, stalled);
   }
 
   @Override

@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.engine.GroupHandover;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
+import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -102,7 +103,7 @@ final class HeadReplica {
 
   /** Returns whether the group's other hosts let this one serve devices without sessions. */
   boolean isFleetInSync() {
-    List<Endpoint> otherHosts = listOtherHosts();
+    List<Endpoint> otherHosts = policy.omitUnreachableHost(listOtherHosts());
     return forwarder.canReachHosts(otherHosts)
         && policy.isSynchronized(groupId, otherHosts)
         && policy.findClockOffsetMillis() != null;
@@ -138,7 +139,10 @@ final class HeadReplica {
         || !loaded.log().hasPrefix(message.getState().getSummary().getCursor())) {
       return false;
     }
-    addSession(stream, stream.createHandover(message, null, /* answered= */ false), loaded);
+    addSession(
+        stream,
+        stream.createHandover(Route.getDefaultInstance(), message, null, /* answered= */ false),
+        loaded);
     return true;
   }
 
@@ -232,9 +236,10 @@ final class HeadReplica {
       snapshotDue = commitBytes >= head.record().getQuietSnapshotBytes();
       served &= commitBytes < head.record().getBusySnapshotBytes() || !needsSnapshot();
     }
+    Route route = sessions.isEmpty() ? Route.getDefaultInstance() : createRoute();
     for (HeadSession session : sessions) {
       try {
-        served = served && session.trySend(head, policy, observer);
+        served = served && session.trySend(head, route, policy, observer);
       } catch (CorruptRecordException e) {
         served = false;
       }
@@ -281,7 +286,8 @@ final class HeadReplica {
     }
     List<Endpoint> otherHosts = listOtherHosts();
     if (forwardingDue
-        && !(isFleetInSync() && forwarder.tryForward(log, passedLogEnd, otherHosts))) {
+        && !(isFleetInSync()
+            && forwarder.tryForward(log, passedLogEnd, policy.omitUnreachableHost(otherHosts)))) {
       forwarder.markFailed();
     }
     forwardingDue = false;
@@ -296,6 +302,16 @@ final class HeadReplica {
       sessions.forEach(session -> session.recordMajorityPosition(majorityPosition));
     }
     forwarder.discardReports();
+  }
+
+  private Route createRoute() {
+    Route route = Route.getDefaultInstance();
+    for (Endpoint host : listOtherHosts()) {
+      if (policy.isUnreachable(host.id())) {
+        route = route.toBuilder().addUnreachableHosts(host.id().bytes()).build();
+      }
+    }
+    return route;
   }
 
   private void completeReports(boolean stored) {
@@ -324,9 +340,10 @@ final class HeadReplica {
     GroupHead loaded = head;
     if (loaded == null) {
       loaded = GroupHead.load(groupId, getStore(), groupStore);
-      if (loaded != null) {
-        setHead(loaded);
+      if (loaded == null || loaded.record().getFeatures() != machine.features().bits()) {
+        return null;
       }
+      setHead(loaded);
     }
     return listVersion == policy.getHostList().getVersion() ? loaded : null;
   }

@@ -67,6 +67,7 @@ final class HeadSession {
   /** The device's latest batch, without its entries. */
   private @Nullable Batch lastBatch;
 
+  private Route hostRoute;
   private CursorRecord cursor;
   private boolean cursorChanged;
   private long replicatedPosition;
@@ -91,6 +92,7 @@ final class HeadSession {
     SyncMessage message = handover.opening();
     LogSummary summary = message.getState().getSummary();
     route = message.getState().getRoute();
+    hostRoute = handover.hostRoute();
     features = new FeatureSet(message.getFeatures());
     writer = head.isWriter(getPeer());
     sentPrefix = summary.getCursor();
@@ -162,7 +164,14 @@ final class HeadSession {
   }
 
   /** Sends what is due. The log must be durable; without {@code head}, it has not changed. */
-  boolean trySend(@Nullable GroupHead head, HostPolicy policy, HeadObserver observer) {
+  boolean trySend(
+      @Nullable GroupHead head, Route newHostRoute, HostPolicy policy, HeadObserver observer) {
+    if (!newHostRoute.equals(hostRoute)) {
+      hostRoute = newHostRoute;
+      if (opening == null) {
+        sendMessage(SyncMessage.newBuilder().setState(createState(policy)));
+      }
+    }
     Batch.Builder batch = Batch.newBuilder();
     if (head != null) {
       SyncMessage request = opening;
@@ -202,6 +211,7 @@ final class HeadSession {
 
   SessionHandover createHandover() {
     return stream.createHandover(
+        hostRoute,
         opening != null
             ? opening
             : SessionHandover.createOpening(
@@ -304,16 +314,11 @@ final class HeadSession {
     }
     boolean complete = !equal && LogSummaries.needsCompleteAnswer(summary, log);
     SessionState.Builder state =
-        SessionState.newBuilder()
-            .setRoute(Route.getDefaultInstance())
+        createState(policy)
             .setSummary(
                 LogSummaries.describeTips(log, cursor, complete)
                     .setSnapshotWeight(head.record().getSnapshotWeight()));
-    Long offsetMillis = policy.findClockOffsetMillis();
-    if (offsetMillis == null || offsetMillis != 0) {
-      state.setFleetMillis(
-          offsetMillis == null ? 0 : machine.environment().clock().getWallMillis() + offsetMillis);
-    }
+
     Long remainingBytes = HostQuota.findAnnouncedBytes(head.getRemainingQuotaBytes());
     if (remainingBytes != null) {
       state.setRemainingQuotaBytes(remainingBytes);
@@ -323,6 +328,17 @@ final class HeadSession {
     opening = null;
     batchOwed = true;
     return state.build();
+  }
+
+  /** A device may get its first state long after its join, so each one has the fleet's time. */
+  private SessionState.Builder createState(HostPolicy policy) {
+    SessionState.Builder state = SessionState.newBuilder().setRoute(hostRoute);
+    Long offsetMillis = policy.findClockOffsetMillis();
+    if (offsetMillis == null || offsetMillis != 0) {
+      state.setFleetMillis(
+          offsetMillis == null ? 0 : machine.environment().clock().getWallMillis() + offsetMillis);
+    }
+    return state;
   }
 
   private void sendBatch(Batch.Builder batch) {

@@ -91,6 +91,25 @@ class HeadReplicaTest {
   }
 
   @Test
+  void upstreamNeedsNoEngineWhileAnOwnerIsDownAndThatOwnerCatchesUpAfterward() {
+    List<VirtualHost> owners = fleet.listOwners(founder.groupId);
+    double loadCount = owners.get(0).meters.get("dundb.engine.loads").functionCounter().count();
+    owners.get(2).kill();
+    fleet.scheduler.advanceTime(20_000);
+
+    founder.writeText("second");
+    founder.awaitReplicated();
+    fleet.waitUntil(() -> member.texts.contains("second"));
+
+    assertThat(founder.replica.getStatus().connectedPeerCount()).isEqualTo(2);
+    assertThat(owners.get(0).meters.get("dundb.engine.loads").functionCounter().count())
+        .isEqualTo(loadCount);
+    owners.get(2).start();
+    fleet.awaitSettled(List.of(founder));
+    fleet.waitUntil(() -> founder.replica.getStatus().connectedPeerCount() == 1);
+  }
+
+  @Test
   void removalEndsTheSessionOfAnIdleDevice() {
     founder.removeDevice(member);
     founder.awaitReplicated();

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A host's ordinary session with a device, as it passes between the engine and the head record.
  *
+ * @param hostRoute the route that the host has announced
  * @param opening the message with which the device would open this session now
  * @param batch the batch with which it would follow, or null if it has sent none
  * @param answered whether the device has received a state, and so expects no handshake
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SessionHandover(
     PeerStream stream,
+    Route hostRoute,
     SyncMessage opening,
     @Nullable Batch batch,
     boolean answered,

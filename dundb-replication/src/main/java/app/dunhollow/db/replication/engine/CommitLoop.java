@@ -323,6 +323,7 @@ final class CommitLoop {
     Channel channel = Channel.createUnattached(this::queueEvent);
     if (session.answered()) {
       channel.skipNextState();
+      runEvent(() -> getEngine().sessions.setDefaultRoute(session.hostRoute()));
     }
     attachStream(
         channel,

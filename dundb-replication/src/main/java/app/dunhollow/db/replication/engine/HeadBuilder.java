@@ -43,6 +43,7 @@ public final class HeadBuilder {
             .addAllInvitations(OrdinaryAdmissions.listInvitations(membership))
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .setListVersion(list.getVersion())
+            .setFeatures(state.getMachine().features().bits())
             .setMaxLogBytes(
                 new HostQuota(state, policy).getQuotaBytes(policy)
                     - state.getSnapshots().countLogItemBytes())

@@ -337,7 +337,7 @@ public final class SyncSession implements ChannelHandler {
         state.getMembership().getRole(peer) != null
             && !peerIsHost
             && SessionHandover.isOrdinaryRoute(getPeerRoute())
-            && getRoute().equals(Route.getDefaultInstance())
+            && getRoute().toBuilder().clearUnreachableHosts().build().getSerializedSize() == 0
             && sendPolicy.isSendingWithoutLimit()
             && !peerRefusedCommits
             && !filter.hasRefused()
@@ -356,6 +356,7 @@ public final class SyncSession implements ChannelHandler {
     }
     return new SessionHandover(
         channel.getStream(),
+        getRoute(),
         SessionHandover.createOpening(
             getPeerRoute(),
             state.getLog().getPrefix(),

@@ -116,18 +116,26 @@ public final class HostForwarding {
     receivedCount = 0;
   }
 
-  /** Returns whether the forwarder would work once this host has synced with {@code otherHosts}. */
-  boolean isAvailable(List<Endpoint> otherHosts) {
-    return forwarder != null && isLiveHost(state) && forwarder.canReachHosts(otherHosts);
+  /**
+   * Returns the hosts to which the forwarder would send once this one has synced with them, or null
+   * if the forwarder is not available.
+   */
+  @Nullable List<Endpoint> findTargets() {
+    if (forwarder == null || !isLiveHost(state)) {
+      return null;
+    }
+    List<Endpoint> targets =
+        policy.omitUnreachableHost(policy.listOtherHosts(state.getMembership(), state.getSelf()));
+    return forwarder.canReachHosts(targets) ? targets : null;
   }
 
   /** Does what {@link #isSyncDue} reports, and returns true, unless that needs sessions. */
   boolean tryForward() {
-    List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
+    List<Endpoint> otherHosts = findTargets();
     // Only a session carries the founding record of a new group.
     boolean forwarded =
         logEnd > 0
-            && isAvailable(otherHosts)
+            && otherHosts != null
             && policy.isSynchronized(state.getGroupId(), otherHosts)
             && !hasSnapshotChanged()
             && !needsSessions()

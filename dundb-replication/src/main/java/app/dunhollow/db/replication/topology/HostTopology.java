@@ -208,7 +208,8 @@ public final class HostTopology {
     boolean usedByDevices =
         sessions.stream().anyMatch(session -> session.isTrusted() && !session.isPeerHost())
             && needsSessionsForDevices(otherHosts);
-    heldByDevices = usedByDevices && forwarding.isAvailable(otherHosts);
+    List<Endpoint> targets = forwarding.findTargets();
+    heldByDevices = usedByDevices && targets != null;
     boolean inUse = hasDeferredRequest.getAsBoolean() || isVoting.getAsBoolean() || usedByDevices;
     if (inUse) {
       requestSync();
@@ -224,7 +225,8 @@ public final class HostTopology {
                         session -> session.isCaughtUp() && session.getPeer().equals(host.id()))
                 ? 1
                 : 0;
-      } else if (isNeeded(host.id()) && isUnreachable(host.id())) {
+      } else if (policy.isUnreachable(host.id())
+          || (isNeeded(host.id()) && isUnreachable(host.id()))) {
         route.addUnreachableHosts(host.id().bytes());
       }
     }
@@ -237,8 +239,9 @@ public final class HostTopology {
     if (syncRequested) {
       boolean inSync =
           !inUse
-              && caughtUpCount == otherHosts.size()
-              && otherHosts.stream().allMatch(this::hasSentAll);
+              && (targets == null ? otherHosts : targets)
+                  .stream()
+                      .allMatch(host -> connected.contains(host.id()) && hasExchangedLogs(host));
       policy.setSynchronized(state.getGroupId(), inSync);
       if (inSync) {
         // The next write must not wait for the minimum interval between dials.
@@ -280,21 +283,24 @@ public final class HostTopology {
    * new entries gets the sessions at once, which saves a round trip.
    */
   private boolean needsSessionsForDevices(List<Endpoint> otherHosts) {
-    boolean forwarderAvailable = forwarding.isAvailable(otherHosts);
+    List<Endpoint> targets = forwarding.findTargets();
     if (syncRequested) {
-      return !forwarderAvailable
+      return targets == null
           || !loop.pollDeadline(syncHoldMillis)
-          || !forwarding.areSessionsFinished(otherHosts);
+          || !forwarding.areSessionsFinished(targets);
     }
-    return !policy.isSynchronized(state.getGroupId(), otherHosts)
-        || (!forwarderAvailable
+    return !policy.isSynchronized(state.getGroupId(), targets == null ? otherHosts : targets)
+        || (targets == null
             && sessions.stream().anyMatch(session -> session.getSender().hasUnknownPeerTips()));
   }
 
-  private boolean hasSentAll(Endpoint host) {
+  private boolean hasExchangedLogs(Endpoint host) {
     return sessions.stream()
         .anyMatch(
-            session -> session.getPeer().equals(host.id()) && session.getSender().hasSentAll());
+            session ->
+                session.getPeer().equals(host.id())
+                    && session.isCaughtUp()
+                    && session.getSender().hasSentAll());
   }
 
   private void updateRoute(SyncSession session) {

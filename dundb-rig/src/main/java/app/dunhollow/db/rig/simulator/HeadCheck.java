@@ -27,6 +27,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.HeadRecord;
+import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -97,8 +98,9 @@ final class HeadCheck implements HeadObserver {
     records.putMessage(PeerCursors.createCursorKey(device), cursor);
     records.commit();
     List<SyncMessage> answers = askEngine(groupId, store, device, opening);
-    // The copy's policy knows no fleet time.
-    SessionState actualState = state.toBuilder().clearFleetMillis().build();
+    // The copy's policy knows no fleet time and no unreachable host.
+    SessionState actualState =
+        state.toBuilder().clearFleetMillis().setRoute(Route.getDefaultInstance()).build();
     Invariant.HEAD_EQUALS_ENGINE.check(
         answers.size() >= 2
             && answers.get(0).getState().equals(actualState)
