@@ -36,6 +36,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -214,7 +215,7 @@ final class CommitLoop {
       spaceProbe.recordFailure(
           engine.channels.getUncommittedBytes(), ObjectLookup.countPartialBytes(engine.getState()));
     }
-    stopEngine(failure);
+    stopEngine(() -> failure);
     if (failure instanceof StorageException storageFailure) {
       storageError = new ReplicaError(storageFailure.getCode().name(), storageFailure.getMessage());
       publishStatus(status.withFailure(storageError));
@@ -240,7 +241,8 @@ final class CommitLoop {
     }
     try {
       stopEngine(
-          StorageException.forFailure("The store is being replaced: groupId=" + groupId, null));
+          () ->
+              StorageException.forFailure("The store is being replaced: groupId=" + groupId, null));
       replacement.run();
       storageError = spaceProbe.isWaiting() ? storageError : null;
       open();
@@ -296,7 +298,7 @@ final class CommitLoop {
   /** Unlike {@link #close}, it runs no further pass, which could append a record. */
   void closeWithoutFlush() {
     queuedTaskCount.set(Integer.MIN_VALUE / 2);
-    stopEngine(createClosedException());
+    stopEngine(this::createClosedException);
   }
 
   /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
@@ -347,7 +349,7 @@ final class CommitLoop {
     runGuarded(() -> handover.set(host.tryHandOver(keepsSessions)));
     if (handover.get() != null) {
       reloadTimer.cancel();
-      stopEngine(createClosedException());
+      stopEngine(this::createClosedException);
     }
     return handover.get();
   }
@@ -554,13 +556,16 @@ final class CommitLoop {
     return error;
   }
 
-  private void stopEngine(RuntimeException failure) {
+  /**
+   * {@code failure} is lazy, because a host stops an engine far more often than a flush is awaited.
+   */
+  private void stopEngine(Supplier<RuntimeException> failure) {
     if (engine != null) {
       engine.close();
       engine = null;
     }
     if (nextFlush != null) {
-      nextFlush.completeExceptionally(failure);
+      nextFlush.completeExceptionally(failure.get());
       nextFlush = null;
     }
   }
