@@ -79,6 +79,27 @@ class ReplicationStreamTest {
   }
 
   @Test
+  void confirmationsThatEndTheSessionsStillCount() {
+    List<VirtualHost> others = owners.subList(1, 3);
+    others.forEach(host -> host.setWriterPaused(true));
+    founder.writeText("times out, and so starts the sessions");
+    fleet.scheduler.advanceTime(ReplicationSender.REPORT_TIMEOUT_MILLIS + 300);
+    others.forEach(host -> host.setWriterPaused(false));
+    founder.awaitReplicated();
+
+    // Both confirmations then arrive in one pass, after the sessions' minimum time.
+    fleet.scheduler.advanceTime(400);
+    founder.writeText("second");
+    fleet.scheduler.advanceTime(30);
+    owners.get(0).setWorkersPaused(true);
+    fleet.scheduler.advanceTime(700);
+    owners.get(0).setWorkersPaused(false);
+    fleet.scheduler.advanceTime(30);
+
+    assertThat(founder.replica.getStatus().replicated()).isTrue();
+  }
+
+  @Test
   void ownerOfThePreviousReleaseIsSentNoAppend() {
     owners.get(1).kill();
     owners.get(1).features = FeatureSet.NONE;

@@ -174,8 +174,10 @@ final class HostEngine extends SyncEngine {
     if (state.canSync()) {
       summarizer.detectChanges();
       topology.detectChanges();
+      // The confirmations that complete a sync also end its sessions.
+      long previousPosition = loop.hasTopologyChanged() ? topology.getMajorityPosition() : 0;
       updatePeers(topology::updateDials);
-      long majorityPosition = topology.getMajorityPosition();
+      long majorityPosition = Math.max(previousPosition, topology.getMajorityPosition());
       sessions.forEach(
           session -> session.getConfirmations().recordMajorityPosition(majorityPosition));
       forwarding.discardReports();
@@ -183,9 +185,9 @@ final class HostEngine extends SyncEngine {
       snapshotScheduler.updateSnapshots();
       topology.completeSyncs();
       if (!deferredRequests.isEmpty()) {
-        long previousPosition = majorityExchangePosition;
+        long previousExchangePosition = majorityExchangePosition;
         majorityExchangePosition = getMajorityExchangePosition();
-        retryDeferred |= majorityExchangePosition != previousPosition;
+        retryDeferred |= majorityExchangePosition != previousExchangePosition;
       }
     }
     return finishPass(null, retryDeferred);
