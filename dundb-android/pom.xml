@@ -115,6 +115,7 @@
                     <exclude>module-info.class</exclude>
                     <exclude>META-INF/versions/**</exclude>
                     <exclude>app/dunhollow/db/transport/virtual/**</exclude>
+                    <exclude>app/dunhollow/db/internal/startup/Join*</exclude>
                   </excludes>
                 </filter>
               </filters>

@@ -97,6 +97,9 @@ public final class DefaultDevice implements Device {
       }
       network.acceptStreams(registry);
       resources.addResource(OutOfMemoryRecovery.addAction(this::restartSync)::cancel);
+      if (groupIds.isEmpty()) {
+        Preloader.scheduleWarmUp(environment.scheduler());
+      }
     } catch (RuntimeException e) {
       resources.close();
       throw e;
@@ -139,6 +142,7 @@ public final class DefaultDevice implements Device {
 
   @Override
   public Group joinGroup(String invitation) {
+    Preloader.cancelWarmUp();
     return registry.joinGroup(Invitation.parse(invitation));
   }
 
@@ -216,6 +220,7 @@ public final class DefaultDevice implements Device {
   @Override
   public void close() {
     registry.checkNoOpenTransaction();
+    Preloader.cancelWarmUp();
     resources.close();
   }
 
@@ -270,6 +275,7 @@ public final class DefaultDevice implements Device {
   }
 
   private Founding createFounding(@Nullable MachineId recoveryKey) {
+    Preloader.cancelWarmUp();
     Machine founder = machine.selectFoundingKey();
     return Arguments.parseArgument(
         "fleet",

@@ -4,23 +4,32 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.nio.file.Paths;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 
 /** The two processes of a small join, whose classes the build records for {@link Preloader}. */
 public final class JoinWorkload {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final int ROW_COUNT = 300;
-  private static final List<String> SCHEMA =
+
+  static final List<String> SCHEMA =
       List.of(
           "CREATE TABLE lists (id TEXT PRIMARY KEY NOT NULL, title TEXT NOT NULL DEFAULT '')",
           "CREATE TABLE items (id TEXT PRIMARY KEY NOT NULL, list_id TEXT REFERENCES lists (id), title TEXT, done INTEGER, created_at INTEGER)",
           "CREATE INDEX items_by_list ON items (list_id)");
-  private static final String INSERT_ITEM = "INSERT INTO items VALUES (?, 'list', ?, 0, ?)";
+
+  /** The update and the delete make an invitation require a snapshot. */
+  static final List<String> HISTORY =
+      List.of(
+          "INSERT INTO lists VALUES ('list', 'Groceries')",
+          "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < 1000) INSERT INTO items SELECT uuid(), 'list', 'Item ' || n, 0, n FROM numbers",
+          "UPDATE items SET done = 1 WHERE created_at % 3 = 0",
+          "DELETE FROM items WHERE created_at % 4 = 0");
+
+  static final String FIRST_WRITE = "INSERT INTO items VALUES (uuid(), 'list', 'Milk', 0, 0)";
 
   private JoinWorkload() {}
 
@@ -40,18 +49,10 @@ public final class JoinWorkload {
     }
   }
 
-  /** The update and the delete make an invitation require a snapshot. */
   private static Group foundGroup(Device founder) {
     Group group = founder.createGroup("Workload", SCHEMA);
-    group.runTransaction(
-        transaction -> {
-          transaction.execute("INSERT INTO lists VALUES ('list', 'Groceries')");
-          for (int index = 0; index < ROW_COUNT; index++) {
-            transaction.execute(INSERT_ITEM, UUID.randomUUID().toString(), "Item " + index, index);
-          }
-        });
-    group.execute("UPDATE items SET done = 1 WHERE created_at % 2 = 0");
-    group.execute("DELETE FROM items WHERE created_at % 3 = 0");
+    group.requireFeatureLevel(FeatureSet.LATEST_LEVEL);
+    HISTORY.forEach(group::execute);
     return group;
   }
 
@@ -62,7 +63,7 @@ public final class JoinWorkload {
     if (status.state() != GroupState.WRITABLE) {
       throw new IllegalStateException("The join has status " + status + ", expected WRITABLE");
     }
-    group.execute(INSERT_ITEM, "first", "Milk", 0);
+    group.execute(FIRST_WRITE);
     group.query("SELECT * FROM items");
     // A close would add classes that no join needs.
     Runtime.getRuntime().halt(0);

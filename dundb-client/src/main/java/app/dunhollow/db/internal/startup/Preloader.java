@@ -6,6 +6,7 @@ import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SpeculativeTask;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.NativeLibraries;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,7 +14,9 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.nio.file.Paths;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves the one-time work of a process's first join and write to other threads, where it overlaps
@@ -23,7 +26,12 @@ public final class Preloader {
   /** Absent on Android, whose build compiles the classes, and before the jar is packaged. */
   private static final String CLASS_LIST = "join-classes.txt";
 
+  /** An app that a link has started joins sooner. */
+  private static final long WARM_UP_DELAY_MILLIS = 300;
+
   private static final AtomicBoolean STARTED = new AtomicBoolean();
+  private static final AtomicBoolean WARM_UP_SCHEDULED = new AtomicBoolean();
+  private static volatile boolean warmUpCancelled;
 
   private Preloader() {}
 
@@ -45,6 +53,30 @@ public final class Preloader {
           NativeLibraries.loadLibraries(directory);
           return directory;
         });
+  }
+
+  /** Call for a device without groups, whose user is probably about to scan an invitation. */
+  public static void scheduleWarmUp(Scheduler scheduler) {
+    if (!WARM_UP_SCHEDULED.getAndSet(true)) {
+      scheduler.schedule(
+          WARM_UP_DELAY_MILLIS,
+          () -> DaemonThreads.startThread("dundb-warm-up", Preloader::warmUp));
+    }
+  }
+
+  /** Call when a device gets a group or closes. A warm-up would then only compete with the app. */
+  public static void cancelWarmUp() {
+    warmUpCancelled = true;
+  }
+
+  private static void warmUp() {
+    try {
+      if (!warmUpCancelled && Preloader.class.getResource(CLASS_LIST) != null) {
+        JoinWarmUp.runJoin(Paths.get(System.getProperty("java.io.tmpdir")), () -> warmUpCancelled);
+      }
+    } catch (IOException | StorageException e) {
+      LoggerFactory.getLogger(Preloader.class).debug("The warm-up has failed", e);
+    }
   }
 
   private static void initializeProviders() {
