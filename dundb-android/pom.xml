@@ -72,8 +72,8 @@
                   <zipentry zipfile="${app.dunhollow:dundb-client:jar}"
                     name="app/dunhollow/db/internal/startup/join-classes.txt"/>
                   <filterchain>
-                    <linecontainsregexp negate="true">
-                      <regexp pattern="^(javax?|jdk|sun|com\.sun)\.|\.JoinWorkload"/>
+                    <linecontainsregexp>
+                      <regexp pattern="^(app|com\.(github|google|southernstorm)|org\.(slf4j|sqlite))\.(?!.*\.startup\.Join)"/>
                     </linecontainsregexp>
                     <replacestring from="." to="/"/>
                     <replaceregex pattern="(.+)" replace="L\1;${line.separator}HSPL\1;->**(**)**"/>
