@@ -142,8 +142,8 @@ public final class HostService implements MeterBinder {
     if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
       return new ReplicationReceiver(stream, groups, scheduler);
     }
-    if (servesWatches && openingMessage.equals(WatchServer.OPENING_MESSAGE)) {
-      return watchServer.acceptStream(stream);
+    if (servesWatches && openingMessage.startsWith(WatchServer.HEADER)) {
+      return watchServer.acceptStream(stream, openingMessage);
     }
     return callServer.acceptStream(stream, openingMessage);
   }

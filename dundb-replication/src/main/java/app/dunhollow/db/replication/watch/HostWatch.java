@@ -13,11 +13,9 @@ import app.dunhollow.db.replication.proto.WatchedGroup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -28,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class HostWatch {
   /** A handshake and a request take 3.6 s on the slowest link. */
   static final long REPLY_TIMEOUT_MILLIS = 4_000;
+
+  /** These fit into the two packets to which the first flight is padded anyway. */
+  private static final int MAX_OPENING_GROUP_COUNT = 42;
 
   private static final long INITIAL_REDIAL_MILLIS = 250;
   private static final int MAX_REDIAL_EXPONENT = 8;
@@ -107,23 +108,23 @@ final class HostWatch {
     if (connection == null && !loop.pollDeadline(redialMillis)) {
       return;
     }
-    PeerStream stream = (connection == null ? new Connection() : connection).stream;
-    List<WatchedGroup> groups = new ArrayList<>();
-    for (Iterator<GroupId> removed = removedGroupIds.iterator(); removed.hasNext(); ) {
-      groups.add(WatchedGroup.newBuilder().setGroupId(removed.next().bytes()).build());
-      removed.remove();
+    Queue<GroupWatch> addedGroups = new ArrayDeque<>();
+    requestIndexes.forEach(
+        (group, index) -> {
+          if (index == Long.MAX_VALUE) {
+            addedGroups.add(group);
+          }
+        });
+    if (connection == null) {
+      removedGroupIds.clear();
+      connection =
+          new Connection(createRequest(addedGroups, MAX_OPENING_GROUP_COUNT, exchangeNumber));
     }
-    for (Map.Entry<GroupWatch, Long> group : requestIndexes.entrySet()) {
-      if (group.getValue() == Long.MAX_VALUE) {
-        group.setValue(requestCount + groups.size() / WatchServer.MAX_GROUPS_PER_REQUEST);
-        groups.add(group.getKey().toMessage());
-      }
-    }
-    for (int start = 0;
-        start < groups.size() || sentExchangeNumber < exchangeNumber;
-        start += WatchServer.MAX_GROUPS_PER_REQUEST) {
-      int end = Math.min(groups.size(), start + WatchServer.MAX_GROUPS_PER_REQUEST);
-      sendRequest(stream, groups.subList(start, end), exchangeNumber);
+    while (!addedGroups.isEmpty()
+        || !removedGroupIds.isEmpty()
+        || sentExchangeNumber < exchangeNumber) {
+      connection.stream.sendMessage(
+          createRequest(addedGroups, WatchServer.MAX_GROUPS_PER_REQUEST, exchangeNumber));
     }
   }
 
@@ -138,14 +139,27 @@ final class HostWatch {
     answeredRequest = null;
   }
 
-  private void sendRequest(PeerStream stream, List<WatchedGroup> groups, long exchangeNumber) {
+  /** Takes the removed groups first, because a group may have been removed and added again. */
+  private ByteString createRequest(
+      Queue<GroupWatch> addedGroups, int maxGroupCount, long exchangeNumber) {
+    WatchRequest.Builder request = WatchRequest.newBuilder();
+    for (Iterator<GroupId> removed = removedGroupIds.iterator();
+        removed.hasNext() && request.getGroupsCount() < maxGroupCount;
+        removed.remove()) {
+      request.addGroups(WatchedGroup.newBuilder().setGroupId(removed.next().bytes()));
+    }
+    while (!addedGroups.isEmpty() && request.getGroupsCount() < maxGroupCount) {
+      GroupWatch group = addedGroups.remove();
+      requestIndexes.put(group, requestCount);
+      request.addGroups(group.toMessage());
+    }
     if (pendingRequests.isEmpty()) {
       restartReplyTimeout();
     }
     long wallMillis = machine.environment().clock().getWallMillis();
     pendingRequests.add(new Request(requestCount++, exchangeNumber, wallMillis));
     sentExchangeNumber = exchangeNumber;
-    stream.sendMessage(WatchRequest.newBuilder().addAllGroups(groups).build().toByteString());
+    return request.build().toByteString();
   }
 
   private void restartReplyTimeout() {
@@ -179,13 +193,10 @@ final class HostWatch {
     private final PeerStream stream;
     private boolean failing;
 
-    Connection() {
-      connection = this;
+    Connection(ByteString firstRequest) {
+      ByteString opening = WatchServer.HEADER.concat(firstRequest);
       // The answers are short, so they need little padding in the first flight.
-      stream =
-          machine
-              .network()
-              .openStream(host, DialPriority.LOW, () -> WatchServer.OPENING_MESSAGE, this);
+      stream = machine.network().openStream(host, DialPriority.LOW, () -> opening, this);
     }
 
     @Override

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 public final class WatchServer {
-  /** The stream type and its version. */
-  public static final ByteString OPENING_MESSAGE = Bytes.wrap(new byte[] {4, 1});
+  /** The stream type and its version. The first request follows them in the opening message. */
+  public static final ByteString HEADER = Bytes.wrap(new byte[] {4, 1});
 
   /** A request has only this prefix of each digest. */
   static final int DIGEST_LENGTH = 8;
@@ -53,8 +53,10 @@ public final class WatchServer {
     this.findDigest = findDigest;
   }
 
-  public StreamListener acceptStream(PeerStream stream) {
-    return new DeviceWatch(stream);
+  public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
+    DeviceWatch watch = new DeviceWatch(stream);
+    watch.executor.execute(() -> watch.handleRequest(openingMessage.substring(HEADER.size())));
+    return watch;
   }
 
   /** Call after a write that may have changed the digest, before that write is confirmed. */
@@ -78,13 +80,7 @@ public final class WatchServer {
     public void onMessage(ByteString message) {
       executor.execute(
           () -> {
-            try {
-              if (!closed) {
-                answerRequest(WatchRequest.parseFrom(message));
-              }
-            } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
-              close();
-            }
+            handleRequest(message);
             stream.releaseBytes(message.size());
           });
     }
@@ -102,6 +98,16 @@ public final class WatchServer {
 
     @Override
     public void onWritable() {}
+
+    private void handleRequest(ByteString message) {
+      try {
+        if (!closed) {
+          answerRequest(WatchRequest.parseFrom(message));
+        }
+      } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
+        close();
+      }
+    }
 
     private void answerRequest(WatchRequest request) {
       // A device that does not read its replies must not make them accumulate.

@@ -180,9 +180,7 @@ class GroupWatcherTest {
         machine
             .network()
             .openStream(
-                host.transport.getEndpoint(),
-                () -> WatchServer.OPENING_MESSAGE,
-                new BufferedListener());
+                host.transport.getEndpoint(), () -> WatchServer.HEADER, new BufferedListener());
 
     stream.sendMessage(WatchRequest.newBuilder().addGroups(group).build().toByteString());
     scheduler.advanceTime(1_000);
@@ -215,7 +213,7 @@ class GroupWatcherTest {
                 return digests.get(groupId);
               });
       PeerNetwork process = transport.startProcess(identity, environment);
-      process.acceptStreams((stream, opening) -> server.acceptStream(stream));
+      process.acceptStreams((stream, opening) -> server.acceptStream(stream, opening));
     }
 
     void changeGroup(GroupId groupId) {
