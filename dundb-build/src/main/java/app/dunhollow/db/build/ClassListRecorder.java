@@ -24,8 +24,12 @@ public final class ClassListRecorder {
   private static final String WORKLOAD_CLASS = PACKAGE.replace('/', '.') + "JoinWorkload";
   private static final int TIMEOUT_SECONDS = 60;
 
-  /** Omits generated classes, and those of the JDK's own archive, which load quickly. */
-  private static final Pattern LOADED_CLASS = Pattern.compile("(\\S+) source: (file|jrt):.*");
+  /**
+   * Matches a verified class, or one of the JDK outside its own archive. The verifier also loads
+   * classes that are never used, which need no verification in turn.
+   */
+  private static final Pattern LOADED_CLASS =
+      Pattern.compile("Start class verification for: ([^/]+)|(\\S+) source: jrt:.*");
 
   private final Path directory;
   private final String classPath;
@@ -69,7 +73,7 @@ public final class ClassListRecorder {
       new Thread(() -> endAfterTimeout(founder)).start();
       String invitation = founder.inputReader(UTF_8).readLine();
       Process joiner =
-          startJava("-Xlog:class+load:classes.log:none", WORKLOAD_CLASS, "joiner", "" + invitation);
+          startJava("-Xlog:class+load,class+init:classes.log:none", WORKLOAD_CLASS, "joiner", "" + invitation);
       endAfterTimeout(joiner);
       if (joiner.waitFor() != 0) {
         throw new IOException(
@@ -81,7 +85,8 @@ public final class ClassListRecorder {
     return Files.readAllLines(directory.resolve("classes.log")).stream()
         .map(LOADED_CLASS::matcher)
         .filter(Matcher::matches)
-        .map(line -> line.group(1))
+        .map(line -> line.group(line.group(1) != null ? 1 : 2))
+        .distinct()
         .toList();
   }
 
