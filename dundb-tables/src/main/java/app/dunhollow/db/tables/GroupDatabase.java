@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.core.storage.GroupStore;
@@ -355,6 +356,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public boolean isValidSnapshot(Iterator<ByteString> chunks, BigInteger commitCount) {
     return SnapshotVerifier.isValid(store, chunks, commitCount);
+  }
+
+  @Override
+  public SnapshotCheck beginSnapshotCheck(ByteString headerChunk, BigInteger commitCount) {
+    return SnapshotVerifier.beginCheck(store, headerChunk, commitCount);
   }
 
   @Override

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SerialExecutor implements Executor {
   private static final int MAX_TASKS_PER_TURN = 64;
+  private static final long MAX_CONTENDED_TURN_NANOS = 5_000_000;
 
   private final Scheduler scheduler;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -221,7 +222,10 @@ public final class SerialExecutor implements Executor {
 
   private void drainTasks() {
     try {
-      for (int taskCount = 0; taskCount < MAX_TASKS_PER_TURN; taskCount++) {
+      long startNanos = System.nanoTime();
+      for (int taskCount = 0;
+          taskCount < MAX_TASKS_PER_TURN && !isWaiterDue(startNanos);
+          taskCount++) {
         Runnable task = pollTask();
         if (task == null) {
           break;
@@ -250,6 +254,11 @@ public final class SerialExecutor implements Executor {
     if (renewDrainRequest()) {
       submitToScheduler(turnRequest);
     }
+  }
+
+  /** Only threads wait, so this reads no clock in a simulation. */
+  private synchronized boolean isWaiterDue(long turnStartNanos) {
+    return !waiters.isEmpty() && System.nanoTime() - turnStartNanos > MAX_CONTENDED_TURN_NANOS;
   }
 
   private synchronized @Nullable Runnable pollTask() {

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -86,6 +87,22 @@ public interface ReplicatedState {
 
   /** Returns whether the merge of {@code chunks}, header first, would succeed. Changes nothing. */
   boolean isValidSnapshot(Iterator<ByteString> chunks, BigInteger commitCount);
+
+  /** Like {@link #isValidSnapshot}, for a caller that supplies the later chunks one at a time. */
+  default SnapshotCheck beginSnapshotCheck(ByteString headerChunk, BigInteger commitCount) {
+    List<ByteString> chunks = new ArrayList<>(List.of(headerChunk));
+    return new SnapshotCheck() {
+      @Override
+      public void addChunk(ByteString chunk) {
+        chunks.add(chunk);
+      }
+
+      @Override
+      public boolean isValid() {
+        return isValidSnapshot(chunks.iterator(), commitCount);
+      }
+    };
+  }
 
   /** Returns a number that grows whenever a local or merged change may have replaced a value. */
   default long getOverwriteCount() {

@@ -62,7 +62,9 @@ public final class Channel implements StreamListener {
 
   Channel(Executor groupExecutor) {
     this.groupExecutor = groupExecutor;
-    events = new EventQueue(groupExecutor, () -> table == null ? 0 : getNowMillis());
+    events =
+        new EventQueue(
+            groupExecutor, () -> table == null ? () -> false : table.getLoop().startSlice());
   }
 
   /** Creates the listener of a stream that is then passed to {@link #attach}. */
@@ -486,6 +488,10 @@ public final class Channel implements StreamListener {
 
   private long getNowMillis() {
     return getState().getMachine().environment().clock().getMonotonicMillis();
+  }
+
+  public EventLoop getLoop() {
+    return getTable().getLoop();
   }
 
   private ReplicaState getState() {

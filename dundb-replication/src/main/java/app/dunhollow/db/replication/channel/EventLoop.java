@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.channel;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * The executor and the only timer of a group. Every task is followed by a commit and a pass of the
@@ -12,9 +13,16 @@ public final class EventLoop implements Executor {
   /** An OutOfMemoryError on the timer's thread can lose its task. */
   private static final long LOST_TIMER_TIMEOUT_MILLIS = 1_000;
 
+  /** Long enough to amortize a store commit. */
+  private static final long SLICE_MILLIS = 100;
+
+  private static final long SHORT_SLICE_MILLIS = 10;
+  private static final long WRITE_ACTIVITY_MILLIS = 10_000;
+
   private final Environment environment;
   private final Executor executor;
   private boolean topologyChanged = true;
+  private long shortSlicesEndMillis = Long.MIN_VALUE;
   private Cancellable timer = () -> {};
   private long timerMillis = Long.MAX_VALUE;
 
@@ -47,6 +55,22 @@ public final class EventLoop implements Executor {
 
   public long getNowMillis() {
     return environment.clock().getMonotonicMillis();
+  }
+
+  /** Makes the next slices short, because further local writes are likely. */
+  public void recordLocalWrite() {
+    shortSlicesEndMillis = getNowMillis() + WRITE_ACTIVITY_MILLIS;
+  }
+
+  /** Returns how long a long job may run before it lets local writes and a store commit in. */
+  public long getSliceMillis() {
+    return getNowMillis() < shortSlicesEndMillis ? SHORT_SLICE_MILLIS : SLICE_MILLIS;
+  }
+
+  /** Returns a test of whether the slice that starts now has ended. */
+  public BooleanSupplier startSlice() {
+    long endMillis = getNowMillis() + getSliceMillis();
+    return () -> getNowMillis() >= endMillis;
   }
 
   /** Returns whether {@code deadlineMillis} has passed; if not, the engine runs again by then. */

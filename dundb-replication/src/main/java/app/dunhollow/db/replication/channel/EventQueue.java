@@ -3,7 +3,8 @@ package app.dunhollow.db.replication.channel;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +13,16 @@ import org.jspecify.annotations.Nullable;
  * next store commit then wait for one slice, not for the whole backlog. Thread-safe.
  */
 final class EventQueue {
-  /** Long enough to amortize a store commit. */
-  private static final long SLICE_MILLIS = 250;
 
   private final Queue<Runnable> events = new ArrayDeque<>(2);
   private final Executor groupExecutor;
-  private final LongSupplier nowMillis;
+  private final Supplier<BooleanSupplier> startSlice;
   private boolean sliceQueued;
 
-  EventQueue(Executor groupExecutor, LongSupplier nowMillis) {
+  /** {@code startSlice} returns a test of whether the slice that starts then has ended. */
+  EventQueue(Executor groupExecutor, Supplier<BooleanSupplier> startSlice) {
     this.groupExecutor = groupExecutor;
-    this.nowMillis = nowMillis;
+    this.startSlice = startSlice;
   }
 
   void addEvent(Runnable event) {
@@ -42,10 +42,10 @@ final class EventQueue {
 
   /** An event that throws ends all streams of the group, so no later one has to run. */
   private void runSlice() {
-    long endMillis = nowMillis.getAsLong() + SLICE_MILLIS;
+    BooleanSupplier isSliceOver = startSlice.get();
     for (Runnable event = pollEvent(); event != null; event = pollEvent()) {
       event.run();
-      if (nowMillis.getAsLong() >= endMillis) {
+      if (isSliceOver.getAsBoolean()) {
         groupExecutor.execute(this::runSlice);
         return;
       }

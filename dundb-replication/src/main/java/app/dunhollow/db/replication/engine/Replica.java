@@ -271,6 +271,7 @@ public final class Replica {
   /** Appends a commit. It is not durable, and must not be acknowledged, until the next flush. */
   public LocalCommit appendCommit(ByteString payload, boolean needsAdmin) {
     createPermissions().checkCommit(needsAdmin);
+    loop.getEngine().loop.recordLocalWrite();
     return loop.getEngine().getState().appendCommit(payload, needsAdmin);
   }
 
@@ -280,6 +281,7 @@ public final class Replica {
    */
   public Supplier<LocalCommit> stageCommit(ByteString payload) {
     createPermissions().checkCommit(false);
+    loop.loadEngine().loop.recordLocalWrite();
     return loop.loadEngine().getState().getUnsignedCommits().stageCommit(payload);
   }
 

@@ -85,7 +85,11 @@ final class StatusReporter {
 
   ReplicaStatus createStatus(@Nullable Joiner joiner) {
     ReplicaError readError = findReadError();
-    updateCaughtUp(readError == null && !state.getGate().isRebuilding());
+    LogApplier applier = state.getApplier();
+    updateCaughtUp(
+        readError == null
+            && !state.getGate().isRebuilding()
+            && (applier == null || !applier.isCatchingUp()));
     updateAwaitedSnapshot();
     JoinState joinState = getJoinState(joiner);
     Long estimatedBytes = joiner == null ? Long.valueOf(0) : joiner.getEstimatedBytes();

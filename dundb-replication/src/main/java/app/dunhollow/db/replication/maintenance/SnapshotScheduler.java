@@ -22,11 +22,13 @@ import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
 import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +54,8 @@ public final class SnapshotScheduler {
   private final DigestComparison digests;
   private final SnapshotBuilder builder;
   private final SnapshotBuildTimer timer;
+  private boolean sliceQueued;
+  private boolean closed;
   private final @Nullable HostSnapshots hostSnapshots;
 
   /** The sessions whose unanswered request precedes the start of the latest build. */
@@ -77,7 +81,7 @@ public final class SnapshotScheduler {
             state.getLog(),
             state.getSnapshots(),
             loop,
-            state::verifySubstitute,
+            this::verifyOwnSnapshot,
             digests::announceDigests);
     timer = new SnapshotBuildTimer(state, loop, snapshotDemand);
     hostSnapshots =
@@ -94,6 +98,7 @@ public final class SnapshotScheduler {
       updateDevice();
     }
     startReproductions();
+    queueCatchUpSlice();
     snapshotDemand.endPass();
     state
         .getSnapshots()
@@ -123,6 +128,7 @@ public final class SnapshotScheduler {
   }
 
   public void close() {
+    closed = true;
     builder.close();
   }
 
@@ -265,6 +271,41 @@ public final class SnapshotScheduler {
     return key == null || !manifest.isReusable()
         ? null
         : new BuildOrder.Base(manifest, key, header);
+  }
+
+  private void verifyOwnSnapshot(
+      StoredSnapshot snapshot, SymmetricKey key, Consumer<Boolean> listener) {
+    requireNonNull(state.getApplier())
+        .getSnapshotApplier()
+        .verifyInSlices(
+            snapshot,
+            key,
+            loop,
+            () -> {
+              boolean valid = false;
+              try {
+                valid =
+                    !closed
+                        && !snapshot.getObjects().isDeleted()
+                        && state.verifySubstitute(snapshot);
+              } finally {
+                listener.accept(valid);
+              }
+            });
+  }
+
+  private void queueCatchUpSlice() {
+    LogApplier applier = state.getApplier();
+    if (applier != null && applier.isCatchingUp() && !sliceQueued) {
+      sliceQueued = true;
+      loop.execute(
+          () -> {
+            sliceQueued = false;
+            if (!closed) {
+              applier.continueCatchUp(state.getKeyRing(), loop.startSlice());
+            }
+          });
+    }
   }
 
   /** Starts the reproductions that downloads wait for. */

@@ -1,6 +1,7 @@
 package app.dunhollow.db.replication.session;
 
 import static app.dunhollow.db.replication.log.RefusedInputException.checkInput;
+import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.replication.channel.Channel;
@@ -116,11 +117,31 @@ public final class SnapshotReceiver {
         key == null
             ? () -> {}
             : new EarlyInstallation(state, snapshot, key, channel::queueTask)::handleStoredChunks,
-        () -> {
-          detectPeerRemoval(() -> appendSnapshot(snapshot, controls, key));
-          messages.resume();
-        });
+        () ->
+            verifyInSlices(
+                snapshot,
+                key,
+                () -> {
+                  detectPeerRemoval(() -> appendSnapshot(snapshot, controls, key));
+                  messages.resume();
+                }));
     fetchScheduler.expectObjects(channel, manifest.getSetId(), offer.getPushedObjects());
+  }
+
+  /** A member's local writes must not wait for the verification of a whole snapshot. */
+  private void verifyInSlices(
+      StoredSnapshot snapshot, @Nullable SymmetricKey key, Runnable append) {
+    if (key == null || !state.getGate().isSynced() || snapshot.getState().getComplete()) {
+      append.run();
+    } else {
+      requireNonNull(state.getApplier())
+          .getSnapshotApplier()
+          .verifyInSlices(
+              snapshot,
+              key,
+              channel.getLoop(),
+              () -> channel.runIfOpen(snapshot.getObjects().isDeleted() ? channel::close : append));
+    }
   }
 
   /** An offer is not repeated, so a download on another session is no reason to decline it. */

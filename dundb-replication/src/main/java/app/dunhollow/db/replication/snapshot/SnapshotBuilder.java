@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.snapshot;
 
+import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.error.LimitExceededException;
@@ -14,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,12 @@ public final class SnapshotBuilder {
   /** Up to this size, a build first checks the stored objects that it may reuse. */
   private static final long MAX_CHECKED_BASE_BYTES = 8 * 1024 * 1024;
 
+  /** Checks a snapshot that this device has built, and deletes an invalid one. */
+  public interface Verifier {
+    /** Passes whether {@code snapshot} is valid to {@code listener}, possibly in a later task. */
+    void verifySnapshot(StoredSnapshot snapshot, SymmetricKey key, Consumer<Boolean> listener);
+  }
+
   private final Machine machine;
   private final GroupId groupId;
   private final EntryLog log;
@@ -39,7 +46,7 @@ public final class SnapshotBuilder {
   private final Executor groupExecutor;
   private final ChunkQueue chunkQueue;
   private final BiConsumer<List<EntryId>, Map<String, Long>> digestListener;
-  private final Predicate<StoredSnapshot> verifySnapshot;
+  private final Verifier verifier;
   private boolean building;
   private volatile boolean closed;
   private @Nullable String limitMessage;
@@ -54,10 +61,10 @@ public final class SnapshotBuilder {
       EntryLog log,
       SnapshotStore snapshots,
       Executor groupExecutor,
-      Predicate<StoredSnapshot> verifySnapshot,
+      Verifier verifier,
       BiConsumer<List<EntryId>, Map<String, Long>> digestListener) {
     this.digestListener = digestListener;
-    this.verifySnapshot = verifySnapshot;
+    this.verifier = verifier;
     this.machine = machine;
     this.groupId = groupId;
     this.log = log;
@@ -201,24 +208,31 @@ public final class SnapshotBuilder {
   }
 
   private void finishBuild(long slot, Manifest manifest, BuildOrder order, Set<Long> coveredSlots) {
-    building = false;
     limitMessage = null;
     StoredSnapshot snapshot = snapshots.finishDraft(slot, manifest);
     BuildOrder.Base base = order.base();
     if (base != null) {
       snapshot.recordBase(base.manifest());
     }
-    // The snapshots that it replaces may be the last copies of their commits.
-    boolean replacesLogItems = !coveredSlots.isEmpty() && freesEnoughSpace(manifest);
-    if (replacesLogItems && !verifySnapshot.test(snapshot)) {
-      // The fault can be in a reused chunk.
-      snapshots.markSuspected(base == null ? List.of() : List.of(base.manifest().getId()));
+    if (coveredSlots.isEmpty() || !freesEnoughSpace(manifest)) {
+      building = false;
+      snapshots.markComplete(snapshot, log);
       return;
     }
-    snapshots.markComplete(snapshot, log);
-    if (replacesLogItems) {
-      snapshots.replaceLogItems(coveredSlots, snapshot);
-    }
+    // The snapshots that it replaces may be the last copies of their commits.
+    verifier.verifySnapshot(
+        snapshot,
+        order.key(),
+        valid -> {
+          building = false;
+          if (valid) {
+            snapshots.markComplete(snapshot, log);
+            snapshots.replaceLogItems(coveredSlots, snapshot);
+          } else if (base != null) {
+            // The fault can be in a reused chunk.
+            snapshots.markSuspected(List.of(base.manifest().getId()));
+          }
+        });
   }
 
   /** Returns whether deleting the log's snapshots repays the verification of {@code manifest}. */

@@ -3,8 +3,8 @@ package app.dunhollow.db.replication.state;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.state.ReplicatedState;
-import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.keys.KeyRing;
@@ -27,15 +27,14 @@ import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +50,14 @@ public final class LogApplier {
   /** Stored instead of a key id for an item that waits for a later release. */
   private static final ByteString UPGRADE_MARKER = ByteString.copyFrom(new byte[1]);
 
+  /** A merge that takes no longer is one store commit, so that no query sees a part of it. */
+  private static final long FIRST_SLICE_MILLIS = 100;
+
   private final GroupId groupId;
   private final MachineId self;
-  private final List<MachineId> ownKeys = new ArrayList<>();
+  private final Clock clock;
+  private final ConcurrentCommits concurrentCommits;
+
   private final Predicate<MachineId> isOwnAuthor;
   private final SnapshotApplier snapshotApplier;
   private final EntryLog log;
@@ -88,6 +92,14 @@ public final class LogApplier {
 
   private long invalidSnapshotPosition;
 
+  /** The item that a catch-up in slices has reached, or 0. The later ones wait for it. */
+  private long catchUpPosition;
+
+  /** That item's merge, if it is a snapshot that is not merged yet. */
+  private @Nullable SnapshotMerge merge;
+
+  private boolean replaying;
+
   LogApplier(
       GroupId groupId,
       Machine machine,
@@ -103,7 +115,17 @@ public final class LogApplier {
     this.groupId = groupId;
     self = machine.identity().getId();
     isOwnAuthor = machine::hasKey;
-    machine.listIdentities().forEach(identity -> ownKeys.add(identity.getId()));
+    clock = machine.environment().clock();
+    concurrentCommits =
+        new ConcurrentCommits(
+            log,
+            groupId,
+            machine,
+            this::decryptCommit,
+            position ->
+                isWaitingForUpgrade(position)
+                    || (followsCatchUp(position) && unappliedItems.containsKey(position)),
+            readFailures::add);
     snapshotApplier = new SnapshotApplier(snapshots, tables, machine.environment().scheduler());
     this.log = log;
     this.store = store;
@@ -152,6 +174,7 @@ public final class LogApplier {
   public boolean hasAppliedLog() {
     return unappliedItems.size() == laterFormats.countSkippedCommits()
         && !hasUnknownControlRecord
+        && !isCatchingUp()
         && !isSuspended()
         && !gate.isRebuilding();
   }
@@ -172,7 +195,9 @@ public final class LogApplier {
   boolean acceptsSnapshot(StoredSnapshot snapshot, @Nullable SymmetricKey key) {
     boolean partlyInstalled = snapshot.getState().getPartlyInstalled();
     if (!partlyInstalled || key == null) {
-      snapshot.verifyChunks();
+      if (!snapshotApplier.isVerified(snapshot)) {
+        snapshot.verifyChunks();
+      }
       snapshotApplier.discardEarlyInstall();
     }
     return key == null
@@ -201,14 +226,17 @@ public final class LogApplier {
   }
 
   void clearTables() {
+    cancelCatchUp();
     tables.clear();
   }
 
   void clearTablesForReplay() {
+    cancelCatchUp();
     tables.clearForReplay();
   }
 
   void replaceTables(Runnable replay) {
+    cancelCatchUp();
     tables.replaceTables(replay);
   }
 
@@ -242,6 +270,7 @@ public final class LogApplier {
     if (position > laterFormats.getBlockingPosition()) {
       deferItem(position, UPGRADE_MARKER);
     } else if ((invalidSnapshotPosition != 0 && position > invalidSnapshotPosition)
+        || followsCatchUp(position)
         || isRetryDue(keyRing)
         || mayLackDeletion(entry)) {
       // It may depend on a deferred snapshot, with which it will be applied or detached.
@@ -343,6 +372,10 @@ public final class LogApplier {
       deferItem(position, UPGRADE_MARKER);
       return;
     }
+    if (followsCatchUp(position)) {
+      deferItem(position, ByteString.EMPTY);
+      return;
+    }
     if (snapshotApplier.hasUnknownFormat(snapshot, key)) {
       deferUntilUpgrade(snapshot.getManifest(), position);
       return;
@@ -352,24 +385,76 @@ public final class LogApplier {
       invalidSnapshotPosition = invalidSnapshotPosition == 0 ? position : invalidSnapshotPosition;
       return;
     }
-    markApplied(position);
-    snapshotApplier.mergeSnapshot(
-        snapshot,
-        key,
-        installer -> {
-          installer.setOwnCommits(readOwnCommits(keyRing));
-          try {
-            addConcurrentCommits(snapshot, installer, keyRing);
-          } catch (CorruptRecordException e) {
-            installer.addConcurrentCommit(self, ByteString.EMPTY);
-            readFailures.add(e);
-          }
-        });
+    SnapshotMerge started = snapshotApplier.beginMerge(snapshot, key, concurrentCommits);
+    boolean mayPause = position != DETACHED_POSITION && !replaying && gate.isSynced();
+    long endMillis = clock.getMonotonicMillis() + FIRST_SLICE_MILLIS;
+    if (started == null
+        || started.mergeChunks(
+            log.getEnd(), keyRing, () -> mayPause && clock.getMonotonicMillis() >= endMillis)) {
+      markApplied(position);
+    } else {
+      deferItem(position, ByteString.EMPTY);
+      merge = started;
+      catchUpPosition = position;
+    }
     drops.readRecords(getMembership.get(), keyRing);
+  }
+
+  /**
+   * Returns whether a snapshot's merge, or the items that have waited for it, need further slices.
+   */
+  public boolean isCatchingUp() {
+    return catchUpPosition != 0;
+  }
+
+  /** Runs the next slice of what {@link #isCatchingUp} reports. */
+  public void continueCatchUp(KeyRing keyRing, BooleanSupplier isSliceOver) {
+    if (isSuspended()) {
+      cancelCatchUp();
+    }
+    if (merge != null) {
+      try {
+        if (merge.mergeChunks(log.getEnd(), keyRing, isSliceOver)) {
+          merge = null;
+          markApplied(catchUpPosition);
+        }
+      } catch (CorruptRecordException e) {
+        merge = null;
+        deferUnreadable(catchUpPosition, e);
+      }
+      drops.readRecords(getMembership.get(), keyRing);
+      return;
+    }
+    while (isCatchingUp() && merge == null) {
+      SortedMap<Long, ByteString> laterItems = unappliedItems.tailMap(catchUpPosition + 1);
+      if (laterItems.isEmpty()) {
+        cancelCatchUp();
+        retryUnapplied(keyRing);
+      } else {
+        catchUpPosition = laterItems.firstKey();
+        applyItem(catchUpPosition, keyRing);
+        if (isSliceOver.getAsBoolean()) {
+          return;
+        }
+      }
+    }
+  }
+
+  private void cancelCatchUp() {
+    merge = null;
+    catchUpPosition = 0;
+  }
+
+  private boolean followsCatchUp(long position) {
+    return isCatchingUp() && position > catchUpPosition;
   }
 
   /** Applies the deferred items that have become applicable. */
   void retryUnapplied(KeyRing keyRing) {
+    if (isCatchingUp()) {
+      // The catch-up ends with a retry.
+      return;
+    }
     awaitedCommitCount = null;
     beginRetry(keyRing);
     for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
@@ -377,6 +462,7 @@ public final class LogApplier {
           unapplied.getKey() > laterFormats.getBlockingPosition()
               && isWaitingForUpgrade(unapplied.getKey());
       if (!isBlocked
+          && !isCatchingUp()
           && (!isKeyId(unapplied.getValue())
               || keyRing.findKey(unapplied.getValue()) != null
               || !keyRing.isObtainable(unapplied.getValue()))) {
@@ -387,9 +473,15 @@ public final class LogApplier {
 
   /** Rebuilds the cleared tables from every item of the log. */
   void replayLog(KeyRing keyRing) {
+    cancelCatchUp();
     beginRetry(keyRing);
-    for (long position = 1; position <= log.getEnd(); position++) {
-      applyItem(position, keyRing);
+    replaying = true;
+    try {
+      for (long position = 1; position <= log.getEnd(); position++) {
+        applyItem(position, keyRing);
+      }
+    } finally {
+      replaying = false;
     }
   }
 
@@ -496,55 +588,6 @@ public final class LogApplier {
 
   private boolean hasCommitCount(BigInteger commitCount) {
     return Frontiers.countCommits(log.getAncestry().getTipsAfter(0)).compareTo(commitCount) >= 0;
-  }
-
-  private void addConcurrentCommits(
-      StoredSnapshot snapshot, SnapshotInstaller installer, KeyRing keyRing) {
-    SnapshotCoverage coverage =
-        new SnapshotCoverage(log.getAncestry(), snapshot.getManifest().getFrontier(), ownKeys);
-    for (long position = coverage.findPrefixEnd(log.getEnd()) + 1;
-        position <= log.getEnd();
-        position++) {
-      LogItem item = log.getItem(position);
-      if (coverage.containsItem(item)) {
-        continue;
-      }
-      if (item instanceof SnapshotItem) {
-        installer.addConcurrentCommit(self, ByteString.EMPTY);
-        continue;
-      }
-      Entry entry = ((EntryItem) item).parseEntry(groupId);
-      SymmetricKey key = keyRing.findKey(entry.getKeyId());
-      if (key != null && !entry.isControl() && !isWaitingForUpgrade(position)) {
-        installer.addConcurrentCommit(entry.getAuthor(), decryptCommit(key, entry));
-      }
-    }
-  }
-
-  private Iterator<Map.Entry<MachineId, ByteString>> readOwnCommits(KeyRing keyRing) {
-    long end = log.getEnd();
-    return LongStream.range(0, end)
-        .mapToObj(offset -> readOwnCommit(end - offset, keyRing))
-        .filter(commit -> !commit.getValue().isEmpty())
-        .iterator();
-  }
-
-  /**
-   * The payload is empty unless the item at {@code position} is a readable commit of this device.
-   */
-  private Map.Entry<MachineId, ByteString> readOwnCommit(long position, KeyRing keyRing) {
-    try {
-      Entry entry =
-          log.getItem(position) instanceof EntryItem item ? item.parseEntry(groupId) : null;
-      if (entry != null && !entry.isControl() && isOwnAuthor.test(entry.getAuthor())) {
-        SymmetricKey key = keyRing.findKey(entry.getKeyId());
-        return Map.entry(
-            entry.getAuthor(), key == null ? ByteString.EMPTY : decryptCommit(key, entry));
-      }
-    } catch (CorruptRecordException e) {
-      readFailures.add(e);
-    }
-    return Map.entry(self, ByteString.EMPTY);
   }
 
   private ByteString decryptCommit(SymmetricKey key, Entry commit) {

@@ -1,23 +1,32 @@
 package app.dunhollow.db.replication.state;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.crypto.SymmetricKey;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
-import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.snapshot.ChunkPipeline;
 import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The only path by which a snapshot enters the tables: {@link #verifySnapshot}, and then {@link
- * #mergeSnapshot}. An invalid snapshot leaves no row.
+ * #beginMerge}. An invalid snapshot leaves no row.
  *
  * <p>A merge into empty tables can be undone. There it is the verification, and starts early, so
  * that it overlaps the download.
@@ -31,6 +40,7 @@ public final class SnapshotApplier {
   private @Nullable ChunkPipeline earlyPipeline;
 
   private @Nullable StoredSnapshot verifiedSnapshot;
+  private final Map<StoredSnapshot, List<Runnable>> verificationListeners = new HashMap<>(0);
 
   SnapshotApplier(SnapshotStore snapshots, ReplicatedState tables, Scheduler scheduler) {
     this.snapshots = snapshots;
@@ -85,20 +95,34 @@ public final class SnapshotApplier {
     return snapshot == verifiedSnapshot;
   }
 
-  /** Merges a verified {@code snapshot}; {@code prepare} runs before its first rows. */
-  void mergeSnapshot(
-      StoredSnapshot snapshot, SymmetricKey key, Consumer<SnapshotInstaller> prepare) {
+  /**
+   * Returns whether {@code snapshot} has just passed a verification, which has read every chunk.
+   */
+  boolean isVerified(StoredSnapshot snapshot) {
+    return snapshot == verifiedSnapshot;
+  }
+
+  /**
+   * Verifies the completely stored {@code snapshot} in slices, and then runs {@code onEnd}. If it
+   * is valid, {@link #verifySnapshot} needs no time in {@code onEnd}.
+   */
+  public void verifyInSlices(
+      StoredSnapshot snapshot, SymmetricKey key, EventLoop loop, Runnable onEnd) {
+    List<Runnable> listeners =
+        verificationListeners.computeIfAbsent(snapshot, unused -> new ArrayList<>());
+    listeners.add(onEnd);
+    if (listeners.size() == 1) {
+      new Verification(snapshot, key, loop).run();
+    }
+  }
+
+  /** Starts the merge of a verified {@code snapshot}; returns null if it is already installed. */
+  @Nullable SnapshotMerge beginMerge(
+      StoredSnapshot snapshot, SymmetricKey key, ConcurrentCommits concurrentCommits) {
     verifiedSnapshot = null;
-    if (snapshot.getState().getPartlyInstalled()) {
-      return;
-    }
-    ChunkPipeline pipeline = createPipeline(snapshot, key);
-    prepare.accept(pipeline.getInstaller());
-    IntStream.range(1, snapshot.getManifest().getChunkCount()).forEach(pipeline::installChunk);
-    if (!pipeline.getInstaller().finish()) {
-      throw StorageException.forFailure(
-          "The merge of a verified snapshot failed: slot=" + snapshot.getSlot(), null);
-    }
+    return snapshot.getState().getPartlyInstalled()
+        ? null
+        : new SnapshotMerge(snapshot, createPipeline(snapshot, key), concurrentCommits);
   }
 
   /** Removes a partly installed snapshot, whose rows no item of the log accounts for. */
@@ -138,5 +162,53 @@ public final class SnapshotApplier {
 
   private static BigInteger countCommits(StoredSnapshot snapshot) {
     return Frontiers.countCommits(snapshot.getManifest().getFrontier());
+  }
+
+  /** It outlives the session that offered the snapshot, so a new session does not start it over. */
+  private final class Verification implements Runnable {
+    private final StoredSnapshot snapshot;
+    private final SymmetricKey key;
+    private final EventLoop loop;
+    private final Cancellable retention;
+    private @Nullable Iterator<ByteString> chunks;
+    private @Nullable SnapshotCheck check;
+
+    Verification(StoredSnapshot snapshot, SymmetricKey key, EventLoop loop) {
+      this.snapshot = snapshot;
+      this.key = key;
+      this.loop = loop;
+      retention = snapshot.getObjects().retain();
+    }
+
+    @Override
+    public void run() {
+      try {
+        if (!snapshot.getObjects().isDeleted() && !checkChunks(loop.startSlice())) {
+          loop.execute(this);
+          return;
+        }
+      } catch (CorruptRecordException e) {
+        // The listeners read that chunk again, and start its repair.
+        verifiedSnapshot = null;
+      }
+      retention.cancel();
+      requireNonNull(verificationListeners.remove(snapshot)).forEach(Runnable::run);
+    }
+
+    /** Returns whether the verification has ended. */
+    private boolean checkChunks(BooleanSupplier isSliceOver) {
+      if (chunks == null || check == null) {
+        chunks = snapshot.readPlaintext(key);
+        check = tables.beginSnapshotCheck(chunks.next(), countCommits(snapshot));
+      }
+      while (chunks.hasNext()) {
+        check.addChunk(chunks.next());
+        if (chunks.hasNext() && isSliceOver.getAsBoolean()) {
+          return false;
+        }
+      }
+      verifiedSnapshot = check.isValid() ? snapshot : null;
+      return true;
+    }
   }
 }

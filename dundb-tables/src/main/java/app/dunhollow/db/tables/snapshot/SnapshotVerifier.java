@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.snapshot;
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -71,15 +72,15 @@ public final class SnapshotVerifier {
   /** Returns whether {@link SnapshotMerger} would accept {@code chunks}, header first. */
   public static boolean isValid(
       TableStore store, Iterator<ByteString> chunks, BigInteger commitCount) {
-    try {
-      SnapshotVerifier verifier =
-          new SnapshotVerifier(store, chunks.next(), commitCount, InstallProgress.newBuilder());
-      chunks.forEachRemaining(
-          chunk -> verifier.addChunk(verifier.decodeChunk(chunk), (tableId, segment) -> {}));
-      return verifier.isComplete();
-    } catch (MalformedDataException | InvalidSqlException e) {
-      return false;
-    }
+    SnapshotCheck check = beginCheck(store, chunks.next(), commitCount);
+    chunks.forEachRemaining(check::addChunk);
+    return check.isValid();
+  }
+
+  /** Like {@link #isValid}, for the snapshot that starts with {@code headerChunk}. */
+  public static SnapshotCheck beginCheck(
+      TableStore store, ByteString headerChunk, BigInteger commitCount) {
+    return new Check(store, headerChunk, commitCount);
   }
 
   HeaderBody getHeader() {
@@ -158,6 +159,36 @@ public final class SnapshotVerifier {
               && progress.getDigest() == manifest.getDigest(),
           "Rows do not match the count and digest of their table's manifest");
       progress.setCompleteTableCount(index + 1).clearRowCount().clearDigest();
+    }
+  }
+
+  private static final class Check implements SnapshotCheck {
+    /** Null once the snapshot has proved invalid. */
+    private @Nullable SnapshotVerifier verifier;
+
+    Check(TableStore store, ByteString headerChunk, BigInteger commitCount) {
+      try {
+        verifier =
+            new SnapshotVerifier(store, headerChunk, commitCount, InstallProgress.newBuilder());
+      } catch (MalformedDataException | InvalidSqlException e) {
+        verifier = null;
+      }
+    }
+
+    @Override
+    public void addChunk(ByteString chunk) {
+      try {
+        if (verifier != null) {
+          verifier.addChunk(verifier.decodeChunk(chunk), (tableId, segment) -> {});
+        }
+      } catch (MalformedDataException e) {
+        verifier = null;
+      }
+    }
+
+    @Override
+    public boolean isValid() {
+      return verifier != null && verifier.isComplete();
     }
   }
 }
