@@ -67,9 +67,16 @@ public final class SnapshotBuildTimer {
   }
 
   private static long computeTailLimit(@Nullable StoredSnapshot snapshot) {
-    return Math.max(
-        MIN_QUIET_TAIL_BYTES,
-        snapshot == null ? 0 : snapshot.getManifest().getByteCount() / QUIET_TAIL_DIVISOR);
+    if (snapshot == null) {
+      return MIN_QUIET_TAIL_BYTES;
+    }
+    long limitBytes = snapshot.getManifest().getByteCount() / QUIET_TAIL_DIVISOR;
+    if (snapshot.getManifest().isReusable()) {
+      // The next upload will probably be like the last, so cheap snapshots follow each other
+      // sooner.
+      limitBytes = Math.min(limitBytes, snapshot.getState().getAddedBytes());
+    }
+    return Math.max(MIN_QUIET_TAIL_BYTES, limitBytes);
   }
 
   /** Returns false if further commits, or a pause after them, must precede the next attempt. */
