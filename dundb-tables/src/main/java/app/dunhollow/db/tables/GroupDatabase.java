@@ -30,6 +30,7 @@ import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogLookup;
 import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
 import app.dunhollow.db.tables.snapshot.SnapshotHeader;
+import app.dunhollow.db.tables.snapshot.SnapshotInstallation;
 import app.dunhollow.db.tables.snapshot.SnapshotMerger;
 import app.dunhollow.db.tables.snapshot.SnapshotVerifier;
 import app.dunhollow.db.tables.sql.DecimalPlaceholders;
@@ -92,8 +93,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private final Checkpointer checkpointer;
   private volatile Catalog committedCatalog;
   private @Nullable Catalog catalogWithSavedRoots;
-  private volatile Set<String> installedTableNames = Set.of();
-  private @Nullable SnapshotMerger snapshotMerger;
+  private final SnapshotInstallation installation = new SnapshotInstallation();
   private volatile @Nullable String committedGroupName;
   private final OwnAuthors ownAuthors;
   private boolean uncommitted;
@@ -279,7 +279,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   /** Returns whether a snapshot has delivered only some of its rows. */
   public boolean isMergingSnapshot() {
-    return snapshotMerger != null && !snapshotMerger.hasEnded();
+    return installation.isMerging();
   }
 
   public DropRetention getDropRetention() {
@@ -365,9 +365,8 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public SnapshotInstaller beginSnapshot(ByteString headerChunk, BigInteger commitCount) {
-    snapshotMerger =
-        new SnapshotMerger(store, merger, headerChunk, commitCount, () -> uncommitted = true);
-    return snapshotMerger;
+    return installation.startMerge(
+        new SnapshotMerger(store, merger, headerChunk, commitCount, () -> uncommitted = true));
   }
 
   @Override
@@ -380,12 +379,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return new SnapshotEncoder(store.getGroupId(), readers.pinState(), chunkValueBytes);
   }
 
-  /**
-   * Returns the tables that the latest snapshot has completely delivered since this file was
-   * opened. Thread-safe.
-   */
+  /** Returns the tables that the latest snapshot since the opening has completed. Thread-safe. */
   public Set<String> getInstalledTableNames() {
-    return installedTableNames;
+    return installation.getCompleteTableNames();
   }
 
   @Override
@@ -435,8 +431,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private void clearTables(Predicate<String> deletesProperty) {
     versions.endSession();
     uncommitted = true;
-    snapshotMerger = null;
-    installedTableNames = Set.of();
+    installation.handleClearedTables();
     checkpointer.cancelCheckpoint();
     hasClearedTables = true;
     eraser.clearTables(deletesProperty);
@@ -495,9 +490,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       tableChanges = createFullChange(tableChanges.tableNames());
     }
     committedCatalog = store.getCatalog();
-    if (snapshotMerger != null) {
-      installedTableNames = snapshotMerger.listCompleteTableNames();
-      snapshotMerger = snapshotMerger.hasEnded() ? null : snapshotMerger;
+    if (installation.handleCommit()) {
+      // The WAL can have grown larger than the file.
+      eraser.requestWalErasure();
     }
     if (!tableChanges.isEmpty()) {
       listener.accept(tableChanges);
@@ -507,7 +502,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public void rollback() {
     versions.endSession();
-    snapshotMerger = null;
+    installation.handleRollback();
     try {
       connection.rollback();
       store.reload();

@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
  * restart, a replay or a merge.
  */
 final class ChunkSurvey {
+  /** Exceeds the recent tombstones of a typical table. */
+  private static final int MAX_LISTED_KEY_COUNT = 256;
+
+  private static final int MAX_LISTED_KEY_BYTES = 128;
+
   /** The rows of one range, or those after the last range of a sequence. */
   private static final class RangeTotals {
     long rowCount;
@@ -37,15 +42,23 @@ final class ChunkSurvey {
     long lastTimestamp;
     long firstRowNumber = Long.MAX_VALUE;
     long lastRowNumber = Long.MIN_VALUE;
-    boolean hasHidden;
 
-    void addRow(RowSummary row, @Nullable Long rowNumber) {
+    /** Null if there are many. No row number narrows a search for hidden rows. */
+    @Nullable List<ByteString> hiddenKeys = new ArrayList<>(0);
+
+    void addRow(RowSummary row, ByteString key, @Nullable Long rowNumber) {
       rowCount++;
       digest += row.digest();
       firstTimestamp = Math.min(firstTimestamp, row.timestamp());
       lastTimestamp = Math.max(lastTimestamp, row.timestamp());
       if (rowNumber == null) {
-        hasHidden = true;
+        if (hiddenKeys != null
+            && hiddenKeys.size() < MAX_LISTED_KEY_COUNT
+            && key.size() <= MAX_LISTED_KEY_BYTES) {
+          hiddenKeys.add(key);
+        } else {
+          hiddenKeys = null;
+        }
       } else {
         firstRowNumber = Math.min(firstRowNumber, rowNumber);
         lastRowNumber = Math.max(lastRowNumber, rowNumber);
@@ -180,7 +193,7 @@ final class ChunkSurvey {
           int sequenceIndex = ChunkLayout.toSequenceIndex(tableIndex, row.live());
           RangeList ranges = layout.getSequence(sequenceIndex);
           int rangeIndex = ranges.findRange(row.timestamp(), key);
-          totalsBySequence.get(sequenceIndex)[rangeIndex].addRow(row, rowNumber);
+          totalsBySequence.get(sequenceIndex)[rangeIndex].addRow(row, key, rowNumber);
           digests[ranges.getChunkIndex(rangeIndex)] += row.digest();
           rowCounts[ranges.getChunkIndex(rangeIndex)]++;
           timestampVisitor.accept(row.timestamp());
@@ -226,10 +239,18 @@ final class ChunkSurvey {
       }
       intervals.add(interval);
     }
+    List<ByteString> hiddenKeys = new ArrayList<>();
+    for (RangeTotals range : selected) {
+      if (range.hiddenKeys == null || hiddenKeys.size() > MAX_LISTED_KEY_COUNT) {
+        hiddenKeys = null;
+        break;
+      }
+      hiddenKeys.addAll(range.hiddenKeys);
+    }
     return new TimeOrderedRows.Bounds(
         selected.get(0).firstTimestamp,
         selected.get(selected.size() - 1).lastTimestamp,
         intervals,
-        selected.stream().anyMatch(range -> range.hasHidden));
+        hiddenKeys);
   }
 }

@@ -44,10 +44,13 @@ public final class TimeOrderedRows {
    * Bounds that hold for all selected states.
    *
    * @param rowNumbers disjoint ranges, which include the row numbers of the visible ones
-   * @param hasHidden whether one of them is hidden
+   * @param hiddenKeys the keys of the hidden ones, or null if there are too many to list
    */
   public record Bounds(
-      long firstTimestamp, long lastTimestamp, List<Interval> rowNumbers, boolean hasHidden) {}
+      long firstTimestamp,
+      long lastTimestamp,
+      List<Interval> rowNumbers,
+      @Nullable List<ByteString> hiddenKeys) {}
 
   /** The row numbers from {@code first} to {@code last}, inclusive. */
   public record Interval(long first, long last) {}
@@ -90,10 +93,7 @@ public final class TimeOrderedRows {
       connection.createFunction(TIMESTAMP_FUNCTION, new TimestampFunction());
     }
     try (RowCursor visible = querySortedVisible(bounds);
-        RowCursor hidden =
-            bounds.hasHidden()
-                ? querySorted(toHiddenSql(), HiddenKeys.UNPACKED_SQL, bounds)
-                : null) {
+        RowCursor hidden = querySortedHidden(bounds)) {
       StateRecord nextVisible = readRecord(visible);
       StateRecord nextHidden = readRecord(hidden);
       while (nextVisible != null || nextHidden != null) {
@@ -130,6 +130,23 @@ public final class TimeOrderedRows {
             table.getDefinition().keyIds(), ", ", id -> RowQueries.qualify(id) + " COLLATE BINARY"),
         bounds,
         "[" + intervals + "]");
+  }
+
+  private @Nullable RowCursor querySortedHidden(Bounds bounds) {
+    List<ByteString> keys = bounds.hiddenKeys();
+    if (keys == null) {
+      return querySorted(toHiddenSql(), HiddenKeys.UNPACKED_SQL, bounds);
+    }
+    return keys.isEmpty()
+        ? null
+        : querySorted(
+            toHiddenSql() + " AND key IN (SELECT unhex(value) FROM json_each(?4))",
+            HiddenKeys.UNPACKED_SQL,
+            bounds,
+            "["
+                + Names.joinSql(
+                    keys, ",", key -> '"' + Bytes.encodeHex(HiddenKeys.packKey(key)) + '"')
+                + "]");
   }
 
   private RowCursor querySorted(String sql, String keySql, Bounds bounds, Object... others) {

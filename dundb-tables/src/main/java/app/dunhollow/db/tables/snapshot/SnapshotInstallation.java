@@ -1,0 +1,45 @@
+package app.dunhollow.db.tables.snapshot;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the snapshot that a group's file merges, through commits and rollbacks. */
+public final class SnapshotInstallation {
+  private @Nullable SnapshotMerger merger;
+  private volatile Set<String> completeTableNames = Set.of();
+
+  /** Returns {@code newMerger}. */
+  public SnapshotMerger startMerge(SnapshotMerger newMerger) {
+    merger = newMerger;
+    return newMerger;
+  }
+
+  /** Returns whether a further chunk can change a table. */
+  public boolean isMerging() {
+    return merger != null && !merger.hasEnded();
+  }
+
+  /** Returns the tables whose rows were all merged at the latest commit. Thread-safe. */
+  public Set<String> getCompleteTableNames() {
+    return completeTableNames;
+  }
+
+  /** Returns whether the commit has ended a merge. */
+  public boolean handleCommit() {
+    if (merger == null) {
+      return false;
+    }
+    completeTableNames = merger.listCompleteTableNames();
+    merger = merger.hasEnded() ? null : merger;
+    return merger == null;
+  }
+
+  public void handleRollback() {
+    merger = null;
+  }
+
+  public void handleClearedTables() {
+    merger = null;
+    completeTableNames = Set.of();
+  }
+}
