@@ -55,6 +55,13 @@ public final class SnapshotScheduler {
   private final SnapshotBuilder builder;
   private final SnapshotBuildTimer timer;
   private boolean sliceQueued;
+
+  /**
+   * The host that gets the result of {@link #startEarlyBuild}, and the latest such build's base.
+   */
+  private @Nullable SyncSession earlyRecipient;
+
+  private ByteString earlyBaseId = ByteString.EMPTY;
   private boolean closed;
   private final @Nullable HostSnapshots hostSnapshots;
 
@@ -133,6 +140,7 @@ public final class SnapshotScheduler {
   }
 
   private void updateDevice() {
+    pushEarlyBuild();
     boolean requested = false;
     for (SyncSession session : sessions) {
       SnapshotBuildRequest request = session.getOptionalSnapshots().getBuildRequest();
@@ -147,6 +155,45 @@ public final class SnapshotScheduler {
         session -> session.getOptionalSnapshots().getBuildRequest() == null);
     if (state.canBuildSnapshot() && (requested || isOwnBuildDue())) {
       startBuild(List.of());
+    } else if (state.canBuildSnapshot()) {
+      startEarlyBuild();
+    }
+  }
+
+  /**
+   * Starts the snapshot for this device's own invitation before the host asks, which saves a round
+   * trip. That needs the host's snapshot as the base.
+   */
+  private void startEarlyBuild() {
+    StoredSnapshot base = state.getSnapshots().getCurrent();
+    if (base == null
+        || !base.getManifest().isReusable()
+        || base.getManifest().getId().equals(earlyBaseId)
+        || !snapshotDemand.hasUnservedInvitation()
+        || !snapshotDemand.isInviter(state.getSelf())) {
+      return;
+    }
+    for (SyncSession session : sessions) {
+      if (session.isPeerHost()
+          && session.isActive()
+          && session.getOptionalSnapshots().hasPeerSnapshot(base)) {
+        earlyRecipient = session;
+        earlyBaseId = base.getManifest().getId();
+        startBuild(List.of());
+        return;
+      }
+    }
+  }
+
+  private void pushEarlyBuild() {
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    if (earlyRecipient != null
+        && (!sessions.contains(earlyRecipient)
+            || current == null
+            || current.getManifest().getId().equals(earlyBaseId)
+            || earlyRecipient.getOptionalSnapshots().getBuildRequest() != null
+            || earlyRecipient.getOptionalSnapshots().tryPushSnapshot(current, earlyBaseId))) {
+      earlyRecipient = null;
     }
   }
 

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.session;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.fetch.ObjectServer;
 import app.dunhollow.db.replication.fetch.OfferSender;
@@ -25,6 +27,7 @@ public final class OptionalSnapshots {
   private long peerSnapshotWeight;
   private @Nullable SnapshotBuildRequest buildRequest;
   private boolean awaitingBuild;
+  private ByteString pushedId = ByteString.EMPTY;
 
   OptionalSnapshots(Channel channel, SyncSession.Sending sending) {
     this.channel = channel;
@@ -69,13 +72,33 @@ public final class OptionalSnapshots {
     if (snapshot != null
         && (buildRequest != null || snapshot.getManifest().getWeight() > peerSnapshotWeight)) {
       peerSnapshotWeight = snapshot.getManifest().getWeight();
+      boolean pushes =
+          buildRequest != null
+              && buildRequest.getUrgent()
+              && !pushedId.equals(snapshot.getManifest().getId());
       offers.offerOptionalSnapshot(
-          snapshot,
-          buildRequest != null && buildRequest.getUrgent()
-              ? buildRequest.getBaseId()
-              : ByteString.EMPTY);
+          snapshot, pushes ? requireNonNull(buildRequest).getBaseId() : ByteString.EMPTY);
     }
     buildRequest = null;
+  }
+
+  /** Returns whether the peer's snapshot, as far as this session knows, is {@code snapshot}. */
+  public boolean hasPeerSnapshot(StoredSnapshot snapshot) {
+    return peerSnapshotWeight == snapshot.getManifest().getWeight();
+  }
+
+  /**
+   * Offers {@code snapshot} without a request, and sends the objects that the snapshot {@code
+   * baseId} lacks. Returns false if the offer must wait.
+   */
+  public boolean tryPushSnapshot(StoredSnapshot snapshot, ByteString baseId) {
+    if (!canOfferSnapshot()) {
+      return false;
+    }
+    pushedId = snapshot.getManifest().getId();
+    peerSnapshotWeight = snapshot.getManifest().getWeight();
+    offers.offerOptionalSnapshot(snapshot, baseId);
+    return true;
   }
 
   /** Offers {@code snapshot} whatever its weight. Returns false if entries must precede it. */

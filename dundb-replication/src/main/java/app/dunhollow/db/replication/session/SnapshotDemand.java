@@ -157,7 +157,7 @@ public final class SnapshotDemand {
             invitation -> SnapshotRequirement.isMetByFrontier(invitation, manifest.getFrontier()));
   }
 
-  boolean isInviter(MachineId device) {
+  public boolean isInviter(MachineId device) {
     updateInvitations();
     return inviters.contains(device);
   }

@@ -150,6 +150,7 @@ class DeletedValuesTest {
     TestMachine writer = group.addMember();
     writer.powerOff();
     writeAndDeleteSecrets(group, 10_000);
+    group.founder.disk.buildsNoSnapshots = true;
     Invitation invitation = group.founder.createInvitation();
     group.scheduler.advanceTime(60);
     group.founder.powerOff();

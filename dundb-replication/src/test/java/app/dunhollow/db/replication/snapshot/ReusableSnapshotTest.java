@@ -45,6 +45,28 @@ class ReusableSnapshotTest {
   }
 
   @Test
+  void hostHasTheSnapshotOfAnInvitationAfterOneWayAndGetsEachObjectOnce() {
+    createGroup(1);
+    TestMachine host = group.hosts.get(0);
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "row7.");
+    group.founder.writeRows("new", 1, ROW_BYTES);
+    group.waitUntilQuiet();
+    List<ByteString> initialKeys = listObjectKeys(host);
+    long initialBytes = countUploadedBytes(group.founder);
+
+    group.founder.createInvitation();
+
+    // The one-way delay is 50 ms, so an answer to the host's request would arrive after 150.
+    group.assertWithin(
+        140,
+        () -> listObjectKeys(host).stream().filter(key -> !initialKeys.contains(key)).count() == 3);
+    group.waitUntilQuiet();
+    assertThat(group.founder.disk.builtSnapshotCount).isEqualTo(2);
+    assertThat(group.founder.getStatus().replicated()).isTrue();
+    assertThat(countUploadedBytes(group.founder) - initialBytes).isLessThan(4 * ROW_BYTES);
+  }
+
+  @Test
   void writerWithoutTheHostsSnapshotReproducesItsChunksInsteadOfUploadingThem() {
     group = new TestGroup(1, 50);
     TestMachine admin = group.addMember(group.founder, Role.ADMIN);
