@@ -33,8 +33,8 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -158,8 +158,10 @@ public final class DatabaseSalvage implements AutoCloseable {
           TableStore store = new TableStore(target.getTableStore().getGroupId(), source);
           List<SchemaChange> changes = new ArrayList<>();
           runStep.accept(() -> changes.addAll(readSchemaAndMergeName(store)));
+          Map<String, String> idempotencyKeys = new HashMap<>();
+          Map<String, ByteString> manifests = readManifests(idempotencyKeys);
           IncompleteTransactions incomplete =
-              new IncompleteTransactions(target.getTableStore(), readManifests());
+              new IncompleteTransactions(target.getTableStore(), manifests.values());
           incomplete.addSchemaChanges(changes);
           Set<ByteString> tableIds = VerifiedScan.listTableIds(store);
           for (ByteString tableId : tableIds) {
@@ -179,6 +181,9 @@ public final class DatabaseSalvage implements AutoCloseable {
           for (ByteString tableId : tableIds) {
             hasSkipped.compareAndSet(
                 false, !mergeTable(store, tableId, incomplete, listsConflicts));
+          }
+          if (hasWithheldChanges) {
+            markWithheldKeys(manifests, idempotencyKeys);
           }
         });
     target.getTableStore().updateDroppedTables();
@@ -317,8 +322,20 @@ public final class DatabaseSalvage implements AutoCloseable {
     }
   }
 
-  /** Returns the readable manifests, newest first. */
-  private Collection<ByteString> readManifests() {
+  /** Lets a retry of each incomplete transaction run again. Both maps have the manifests' names. */
+  private void markWithheldKeys(
+      Map<String, ByteString> manifests, Map<String, String> idempotencyKeys) {
+    manifests.forEach(
+        (name, manifest) -> {
+          String key = idempotencyKeys.get(name + ManifestStore.KEY_SUFFIX);
+          if (key != null && !IncompleteTransactions.isComplete(target.getTableStore(), manifest)) {
+            target.getIdempotencyStore().markWithheld(key, manifest);
+          }
+        });
+  }
+
+  /** Returns the readable manifests by name, newest first, and fills {@code idempotencyKeys}. */
+  private Map<String, ByteString> readManifests(Map<String, String> idempotencyKeys) {
     Map<String, ByteString> manifests = new TreeMap<>(Comparator.reverseOrder());
     scanReadableRows(
         source,
@@ -329,9 +346,13 @@ public final class DatabaseSalvage implements AutoCloseable {
               && value instanceof ByteString bytes) {
             copiedRowCount++;
             manifests.put(text, bytes);
+          } else if (name instanceof String text
+              && text.endsWith(ManifestStore.KEY_SUFFIX)
+              && value instanceof String key) {
+            idempotencyKeys.put(text, key);
           }
         });
-    return manifests.values();
+    return manifests;
   }
 
   private List<SchemaChange> readSchemaAndMergeName(TableStore store) {

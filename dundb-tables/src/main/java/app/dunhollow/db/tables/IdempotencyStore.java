@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables;
 
+import app.dunhollow.db.tables.merge.IncompleteTransactions;
 import app.dunhollow.db.tables.sql.Parameters;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -12,6 +13,9 @@ public final class IdempotencyStore {
 
   private static final String RESULTS_PREFIX = "results:";
 
+  /** The manifest of a transaction that a salvage has withheld. */
+  private static final String WITHHELD_PREFIX = "withheld:";
+
   private final TableStore store;
 
   IdempotencyStore(TableStore store) {
@@ -19,12 +23,25 @@ public final class IdempotencyStore {
   }
 
   static boolean ownsProperty(String name) {
-    return name.startsWith(RECORD_PREFIX) || name.startsWith(RESULTS_PREFIX);
+    return name.startsWith(RECORD_PREFIX)
+        || name.startsWith(RESULTS_PREFIX)
+        || name.startsWith(WITHHELD_PREFIX);
+  }
+
+  /** Makes {@code key} unknown for as long as the tables lack a change of {@code manifest}. */
+  void markWithheld(String key, ByteString manifest) {
+    store.writeProperty(WITHHELD_PREFIX + key, manifest);
   }
 
   /** Returns the value that was stored with {@code key}, committed or not. */
   public @Nullable ByteString findRecord(String key) {
-    return (ByteString) store.readProperty(RECORD_PREFIX + Parameters.toValue(key));
+    ByteString record = (ByteString) store.readProperty(RECORD_PREFIX + Parameters.toValue(key));
+    // A peer that had the commit before the damage can complete the transaction.
+    return record != null
+            && store.readProperty(WITHHELD_PREFIX + key) instanceof ByteString manifest
+            && !IncompleteTransactions.isComplete(store, manifest)
+        ? null
+        : record;
   }
 
   /** Returns the results that were stored with {@code key}; empty if there are none. */
@@ -38,7 +55,14 @@ public final class IdempotencyStore {
    * Stores {@code value} and {@code results} in the open local transaction. A replay of the log
    * keeps {@code value} but erases {@code results}, which can contain rows.
    */
-  public void saveRecord(String key, ByteString value, ByteString results) {
+  public void saveRecord(String key, ByteString value, ByteString results, boolean hasChanges) {
+    if (store.readProperty(WITHHELD_PREFIX + key) != null) {
+      store.deleteProperty(WITHHELD_PREFIX + key);
+      store.deleteProperty(RESULTS_PREFIX + key);
+    }
+    if (hasChanges) {
+      store.getManifests().addIdempotencyKey(key);
+    }
     store.writeProperty(RECORD_PREFIX + key, value);
     if (!results.isEmpty()) {
       store.writeProperty(RESULTS_PREFIX + key, results);

@@ -321,7 +321,8 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
             .saveRecord(
                 idempotencyKey,
                 new IdempotencyRecord(requestHash, commit.get().hash()).toByteString(),
-                encodedResults);
+                encodedResults,
+                /* hasChanges= */ output != null);
       }
       transaction.release();
       return () -> new CommitReceipt(commit.get().hash(), commit.get().position(), false, results);

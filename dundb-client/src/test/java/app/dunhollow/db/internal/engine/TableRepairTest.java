@@ -213,15 +213,28 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("The salvage keeps the idempotency record of a transaction that it withholds")
   void retryOfAWithheldTransactionRunsAgain() throws Exception {
     loseCommits("payment", PAYMENT_SCRIPT);
     zeroRootPageAndSync("files");
     assertAllDevicesHave("rent=amount-10");
 
     runScript("payment", PAYMENT_SCRIPT);
-
     assertAllDevicesHave("rent=paid");
+
+    runScript(null, "UPDATE items SET amount = 'refunded'");
+    runScript("payment", PAYMENT_SCRIPT);
+    assertAllDevicesHave("rent=refunded");
+  }
+
+  @Test
+  void retryOfADestroyedSingleChangeRunsAgain() throws Exception {
+    String script = "INSERT INTO files (id) VALUES ('receipt')";
+    loseCommits("upload", script);
+    zeroRootPageAndSync("files");
+
+    runScript("upload", script);
+
+    assertThat(founder.queryColumn("SELECT id FROM files WHERE id = 'receipt'")).hasSize(1);
   }
 
   /** Runs each of {@code scripts} as an unsent transaction, damages the file, and syncs. */

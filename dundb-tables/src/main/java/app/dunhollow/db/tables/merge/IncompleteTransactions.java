@@ -60,6 +60,11 @@ public final class IncompleteTransactions {
     }
   }
 
+  /** Returns whether {@code store} has each change of {@code manifest}, or a later one. */
+  public static boolean isComplete(TableStore store, ByteString manifest) {
+    return new IncompleteTransactions(store, List.of(manifest)).transactions.isEmpty();
+  }
+
   /** Adds intact schema {@code changes}, before {@link #withholdTransactions}. */
   public void addSchemaChanges(List<SchemaChange> changes) {
     changes.forEach(change -> schemaVersions.add(change.version()));

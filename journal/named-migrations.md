@@ -1,0 +1,60 @@
+# Named migrations
+
+## Problem
+
+Each device runs a data migration at its first start after an app update, before it has synced. With two devices a counter became 95
+instead of 50, copied rows doubled, and a later edit was reverted. About 3,500 lines infer rebuilds from hand-written SQL, but no rule can
+tell a migration's UPDATE from a user's.
+
+## Options
+
+Only the bold option was built; the others fail by reasoning. [The format](../docs/format-tables.md#named-migrations) has its details.
+
+| Option | Assessment |
+| --- | --- |
+| Elect one device to migrate | An offline app cannot start, and late rows stay unconverted. |
+| Wait for a sync before migrating | The same, and two devices can still start together. |
+| Compute results in each merge, and never store them in a commit | No delay for late rows, and readers convert too. But every joiner would evaluate each rule for each row, the snapshot and storage formats would change, the previous release would show nothing, and a derived table is not a monotonic function of its source. |
+| **Store results as ordinary commits whose keys and versions derive from their inputs** | Runs coincide. A join costs nothing extra, and the previous release shows the results. A late row waits for a writer. |
+
+- **A version's salt carries the migration and step**, so "was this value written before the migration?" needs no causal history.
+- **A result is one millisecond newer than its latest input.** It therefore beats the result of an older input, and loses to any edit of the result.
+- **A mark in the source row names the inputs that were converted.** A row without a matching mark enters a durable backlog in the merge that brings it.
+- **Each writer waits a random time of up to 2 s**, so that usually one commits the results. A local transaction drains the backlog first.
+- **A DELETE is not repeated for late rows**, because that would delete what a user added later. One that ran on outdated values is reverted.
+- **Only a conversion in place needs feature level 2.** A new group's sole founder raises it on demand; the simulator showed that a first start otherwise failed until a host had answered.
+- **A reader's refused migrations stay in memory**, and run before its first write after a promotion.
+
+## Checks
+
+| Check | Result |
+| --- | --- |
+| `NamedMigrationPropertyTest`: random migrations, writes and sync orders, against one run on SQLite | 700 seeds pass |
+| The simulator's `NAMED_MIGRATIONS` | 71 seeds pass; in 29 a second device ran the migration before it had the first run |
+| `NamedMigrationRaceTest`: the known races of hand-written migrations | See [the open wrong answers](open-wrong-answers.md) |
+| The script that showed the problem, on separate processes with three hosts | Passes in a copy that calls `POST migrations`, and waits for feature level 2 before it stops the second device. The original, with hand-written SQL, still fails. |
+
+One wrong guess: deleting a derived row whenever its source is deleted. The property test found a stale run whose rows arrived after a newer app
+had deleted the source and kept the derived rows. The tombstone now has the hashes of the keys that stay.
+
+## Cost
+
+One run of each through the Java API, on four reserved cores of a loaded machine, after a warm-up. "Plain" is the same SQL in ordinary transactions.
+
+| Statement | 1,000 rows | 10,000 rows | 100,000 rows | Plain, 100,000 rows |
+| --- | --- | --- | --- | --- |
+| UPDATE of a new column | 54 ms | 385 ms | 2.8 s | 1.3 s |
+| INSERT ... SELECT | 100 ms | 429 ms | 4.4 s | 0.5 s |
+| Conversion in place | 67 ms | 294 ms | 3.7 s | 1.0 s |
+
+A call that the group already has takes 0.6 to 2.6 ms. The run was not profiled. It evaluates the statement once per row, and writes a mark
+besides each result; evaluating batches of rows is the first thing to try.
+
+## What remains
+
+- No inference was deleted. Each part of it implements a hand-written migration that [the manual](../docs/sql.md#migrations) documents, and that
+  Flyway and Liquibase generate, and a named migration's rebuild uses `CopyMigration` too. It can go once a release withdraws those.
+- A reader shows a late row unconverted until a writer has converted it.
+- An older app version does not see a newer one's writes to a converted column.
+- An edit from a third device that arrives after a DELETE was reverted counts as concurrent with that DELETE (untested).
+- No test runs the previous release's build against a group with a named migration.
