@@ -126,6 +126,9 @@ decision: the options that were tried, their numbers, and what failed.
 - [Generated columns](generated-columns.md)
 - [Local tables](local-tables.md)
 - [Migrations](migrations.md)
+- [Named migrations](named-migrations.md)
+- [List positions](list-positions.md)
+- [Attempts at the open losses and wrong answers](open-wrong-answers.md)
 - [Row state storage](row-state-storage.md)
 - [One schema per app version](schema-override.md)
 - [Full-text search](search-indexes.md)
