@@ -6,6 +6,7 @@ import app.dunhollow.db.rig.cluster.LinkOptions;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.network.EmulatedMachine;
 import app.dunhollow.db.rig.network.LinkProfile;
+import app.dunhollow.db.rig.network.packet.BackgroundLoad;
 import app.dunhollow.db.rig.network.packet.BulkDownload;
 import app.dunhollow.db.rig.network.packet.PacketNetwork;
 import app.dunhollow.db.rig.report.Distribution;
@@ -70,6 +71,8 @@ final class LinkBenchCommand implements Callable<Integer> {
       LinkProfile link,
       List<StreamResult> streams,
       double tcpMegabits,
+      double loadPacketsPerSecond,
+      long emulatorLateMillis,
       List<String> failures)
       implements Report {
     @Override
@@ -77,6 +80,12 @@ final class LinkBenchCommand implements Callable<Integer> {
       List<String> lines = new ArrayList<>(List.of(link.formatLine() + ", seed " + seed));
       streams.forEach(stream -> lines.add(stream.formatLine()));
       lines.add(String.format(Locale.ROOT, "TCP CUBIC goodput: %.2f Mbit/s", tcpMegabits));
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "further load: %.0f packets/s; the emulator was late for %d ms",
+              loadPacketsPerSecond,
+              emulatorLateMillis));
       return lines;
     }
   }
@@ -87,12 +96,22 @@ final class LinkBenchCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Seed of the delay and the losses.")
   long seed = 1;
 
+  @Option(names = "--load-devices", description = "Further devices that load the emulator.")
+  int loadDeviceCount;
+
+  @Option(
+      names = "--load-packets-per-s",
+      description = "Datagrams between those devices and two relays, in total.")
+  int loadPacketsPerSecond = 100_000;
+
   @Mixin LinkOptions linkOptions = new LinkOptions(0, 0);
 
   @Override
   public Integer call() throws Exception {
     linkOptions.requirePacketLevel("The link benchmark");
     requireAtLeast("--duration-s", durationSeconds, 1);
+    requireAtLeast("--load-devices", loadDeviceCount, 0);
+    requireAtLeast("--load-packets-per-s", loadPacketsPerSecond, 1);
     return linkOptions.runCommand(this::runBenchmark);
   }
 
@@ -102,7 +121,14 @@ final class LinkBenchCommand implements Callable<Integer> {
     try (PacketNetwork network = linkOptions.createPacketNetwork(seed)) {
       EmulatedMachine device = network.createMachine("device", EmulatedMachine.Role.DEVICE);
       device.configureLink(profile, new Random(seed));
-      List<StreamResult> streams = measureStreams(network, device);
+      List<StreamResult> streams;
+      double packetsPerSecond;
+      try (BackgroundLoad load =
+          new BackgroundLoad(network, profile, loadDeviceCount, loadPacketsPerSecond)) {
+        streams = measureStreams(network, device);
+        packetsPerSecond = load.measurePacketsPerSecond();
+      }
+      long lateMillis = network.getLateTime().toMillis();
       List<String> failures =
           streams.stream()
               .filter(stream -> stream.delayMillis().min() < device.getDelay().toNanos() / 1e6)
@@ -112,7 +138,7 @@ final class LinkBenchCommand implements Callable<Integer> {
         Tasks.sleep(duration);
         download.measureGoodput();
         Tasks.sleep(duration);
-        return new LinkReport(seed, profile, streams, download.measureGoodput(), failures)
+        return new LinkReport(seed, profile, streams, download.measureGoodput(), packetsPerSecond, lateMillis, failures)
             .publishTo(null);
       }
     }

@@ -41,6 +41,10 @@ final class IpPacket {
     return bytes.get(0) >> 4 == 4;
   }
 
+  int getSource() {
+    return bytes.getInt(SOURCE_OFFSET);
+  }
+
   int getDestination() {
     return bytes.getInt(DESTINATION_OFFSET);
   }

@@ -5,10 +5,8 @@ import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
-import com.sun.jna.Pointer;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The system calls of 64-bit Linux that Java lacks. Names are the C names in camel case. */
 final class Libc {
@@ -59,8 +57,6 @@ final class Libc {
   static native int epollCtl(int epollDescriptor, int operation, int descriptor, int[] event);
 
   static native int epollWait(int epollDescriptor, int[] events, int maxCount, int timeoutMillis);
-
-  static native int ppoll(byte[] entries, long count, long[] timeout, @Nullable Pointer signalMask);
 
   private static native int open(String path, int flags);
 

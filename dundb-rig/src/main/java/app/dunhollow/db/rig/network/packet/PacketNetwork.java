@@ -123,7 +123,7 @@ public final class PacketNetwork extends EmulatedNetwork {
 
   @Override
   public Duration getLateTime() {
-    return Duration.ofNanos(poller.getLateNanos());
+    return Duration.ofNanos(poller.getMaxLateNanos());
   }
 
   @Override
