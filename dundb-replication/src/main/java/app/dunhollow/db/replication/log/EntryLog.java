@@ -203,7 +203,7 @@ public final class EntryLog {
     return items;
   }
 
-  /** Returns the durable control records, in log order. */
+  /** Returns the control records in log order, including those that the next commit stores. */
   public List<EntryItem> readControlItems() {
     List<EntryItem> items = new ArrayList<>();
     for (LogRecord record :
@@ -212,6 +212,14 @@ public final class EntryLog {
             LogRecord.parser(),
             corruptKey -> getRecord(RecordType.readNumber(corruptKey)))) {
       items.add(new EntryItem(record));
+    }
+    // A scan of the store omits what has not been committed.
+    items.removeIf(item -> item.getPosition() > durableEnd);
+    for (long position = durableEnd + 1; position <= getEnd(); position++) {
+      if (LogItem.fromRecord(getRecord(position)) instanceof EntryItem item
+          && ancestry.getLastId(item.getBranch()).chain().control()) {
+        items.add(item);
+      }
     }
     return items;
   }
