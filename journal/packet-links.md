@@ -47,6 +47,23 @@ Median delays up were within 0.3 ms of these. Jitter never reorders, so closely 
 them: the median on `mobile` is 66 ms, not 60. A packet costs the emulator roughly 20 microseconds, two thirds of it in the
 kernel.
 
+## Several threads
+
+The one thread saturated in fault tests of 40 devices. Most of its time is in `read` and `write`, because a write to a TUN interface runs the kernel's
+whole receive path. So the router kept its single thread and its exact model, and the system calls moved to readers and writers. Sharding the router too was not
+needed. A writer is chosen by source and destination, so that a relay's packets use all of them and each flow keeps its order.
+
+`rig bench link --link worst --duration-s 3 --load-devices 300`, on eight cores that also ran the load's two senders; one run each, of about 25 s:
+
+| Threads | Further packets a second | Delay down, p50 / p99, ms | Delay up, p50 / p99, ms | Late, ms |
+| --- | --- | --- | --- | --- |
+| One | 50,000 | 900.3 / 942.7 | 900.2 / 900.7 | 460 |
+| One | 97,700 | 901.5 / 1,292.0 | 913.3 / 1,286.5 | 20,444 |
+| Five | 100,000 | 900.3 / 901.1 | 900.3 / 900.5 | 166 |
+| Five | 200,000 | 900.3 / 908.2 | 900.3 / 901.4 | 537 |
+
+At 200,000, the rates were 19.40 and 4.85 Mbit/s, and the losses the same packets as without load. The late time is now that of the latest thread.
+
 ## Text
 
 Generated text had 363 words, and compressed far better than real text. Snapshot sizes in KB:

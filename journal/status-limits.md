@@ -9,4 +9,5 @@
 | A gate opens without writes that followed the invitation, even `replicated` ones. | A joiner cannot tell an unreachable holder from no write. Waiting would block joins while any two writers, or a majority of the hosts, are away. | `caught_up` waits for the hosts that it reaches. Tables that both sides create merge. | `StatusClaimTest#joinerWritesWithoutAWriteThatNoReachableMachineHolds`, `#caughtUpJoinerHasEveryReplicatedWrite` |
 | A former writer's commit can appear after its successors, and a non-writer's invitee can sync without it. So can a commit that awaits its key. | That commit or key may never arrive, so waiting would hide other acknowledged writes, or block the join, for good. | Merging is commutative, so the final rows do not depend on the order. | `FormerWriterTest` |
 | A join waits for a writer if the inviter deleted values and disconnected before its snapshot's upload. | Hosts cannot decrypt, so they can only send the log, which has those values. | The inviter is not `replicated` until a majority has the snapshot. | `DeletedValuesTest#hostWithAnOlderSnapshotParksTheJoinUntilAnyWriterIsOnline` |
+| For up to 4 s after a host is cut off from the others, a device that syncs with that host reports `caught_up` without the writes that the others replicate meanwhile. | The host learns of the cut only by missing pings. A round trip between the hosts for each status would cost every reconnect one. | The device then dials the other hosts. | `StatusClaimTest#caughtUpJoinerHasEveryReplicatedWrite` waits for that. |
 | Past the quota, a member that reaches no holder lacks the new commits, and reports `caught_up`. A joiner that needs them waits. | Storing them would void the quota. | Members connect directly, and the inviter serves the join. | `StatusClaimTest#membersConvergePastTheQuota`, `#inviterServesAJoinPastTheQuota` |

@@ -24,10 +24,12 @@ import app.dunhollow.db.replication.maintenance.OwnCommitVerifier;
 import app.dunhollow.db.replication.progress.DeviceSightings;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncComponent;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.state.OverwriteTracker;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.topology.DeviceTopology;
-import app.dunhollow.db.replication.topology.ReliefPeriod;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +44,6 @@ final class DeviceEngine extends SyncEngine {
 
   final LevelRaiser levels;
 
-  private final ReliefPeriod relief;
   private final LocalSharing sharing;
   private final MemberMaintenance maintenance;
   private final OverwriteTracker overwrites;
@@ -61,7 +62,6 @@ final class DeviceEngine extends SyncEngine {
     super(state, null, executor);
     redemption = new MemberRedemption(state, loop);
     forgetAttempt = addComponent(new ForgetAttempt(state, sessions, durability));
-    relief = new ReliefPeriod(state, loop);
     sharing = new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair);
     maintenance =
         new MemberMaintenance(
@@ -70,6 +70,15 @@ final class DeviceEngine extends SyncEngine {
     ownCommits = new OwnCommitVerifier(state, loop);
     indirectConfirmations = new IndirectConfirmations(state, loop, sessions, durability, receipts);
     state.getHeldTips().setHostedPositionSupplier(durability::getHostedPosition);
+    addComponent(
+        new SyncComponent() {
+          @Override
+          public void handleMessage(SyncSession session, SyncMessage message) {
+            if (topology != null) {
+              topology.handleMessage(session, message);
+            }
+          }
+        });
     keySwitch = KeySwitch.createIfNeeded(state, durability, progressRecords);
     DeviceSightings sightings = new DeviceSightings(state, cursors);
     addComponent(new LevelReporter(state, sessions, sightings, null));
@@ -263,7 +272,6 @@ final class DeviceEngine extends SyncEngine {
                 this::startSession,
                 summarizer,
                 expiryClock,
-                relief,
                 sharing)
             : null;
     reinstatementProbe =
@@ -273,16 +281,7 @@ final class DeviceEngine extends SyncEngine {
     topology =
         newPhase == GateRecord.Phase.SYNCED
             ? new DeviceTopology(
-                state,
-                loop,
-                sessions,
-                dials,
-                durability,
-                summarizer,
-                repair,
-                sources,
-                relief,
-                dialer)
+                state, loop, sessions, dials, durability, summarizer, repair, backlogs, dialer)
             : null;
     reviewMembership();
     loop.markTopologyChanged();

@@ -35,8 +35,8 @@ final class StatusReporter {
   private final Supplier<@Nullable ReplicaError> findJoinRefusal;
   private final SnapshotScheduler snapshots;
   private final StallDetector stalls;
-  private final StandbyCheck standbys;
   private Supplier<FeatureLevelStatus> levelSource = () -> FeatureLevelStatus.INITIAL;
+  private final CaughtUpCheck caughtUpCheck;
   private boolean caughtUp;
   private long exchangeNumber;
   private int connectedPeerCount;
@@ -63,7 +63,7 @@ final class StatusReporter {
     this.digests = digests;
     this.findJoinRefusal = findJoinRefusal;
     stalls = new StallDetector(state, loop, channels, sessions, dials, durability);
-    standbys = new StandbyCheck(state, loop, sessions, dials);
+    caughtUpCheck = new CaughtUpCheck(state, loop, sessions, dials);
   }
 
   void setLevelSource(Supplier<FeatureLevelStatus> source) {
@@ -183,8 +183,8 @@ final class StatusReporter {
 
   private void updateCaughtUp(boolean readsAllItems) {
     boolean anyActive = false;
-    boolean allCaughtUp = !standbys.isAwaitingPeer() && readsAllItems && state.canSync();
-    long answeredNumber = standbys.findAnsweredNumber();
+    boolean allCaughtUp = !caughtUpCheck.isAwaitingPeer() && readsAllItems && state.canSync();
+    long answeredNumber = Long.MAX_VALUE;
     long syncedAtMillis = Long.MIN_VALUE;
     for (SyncSession session : sessions) {
       if (session.isSource()) {

@@ -34,7 +34,7 @@ import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.quota.HostQuota;
-import app.dunhollow.db.replication.session.BacklogSources;
+import app.dunhollow.db.replication.session.BacklogScheduler;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.HiddenAncestors;
 import app.dunhollow.db.replication.session.LogSummarizer;
@@ -45,7 +45,6 @@ import app.dunhollow.db.replication.session.StorageReceipts;
 import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
-import app.dunhollow.db.replication.session.UploadWindow;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.topology.Dialer;
@@ -85,7 +84,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
   final Durability durability;
   final LogSummarizer summarizer;
   final RecordRepair repair;
-  final BacklogSources sources;
+  final BacklogScheduler backlogs;
   final ExpiryClock expiryClock;
   final SnapshotDemand snapshotDemand;
   final LimitedAdmissions limitedAdmissions;
@@ -100,7 +99,6 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   final FetchScheduler fetchScheduler;
 
-  private final UploadWindow uploads;
   private final HostQuota quota;
 
   private final List<SyncComponent> components = new ArrayList<>();
@@ -141,8 +139,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     fetchScheduler = new FetchScheduler(loop);
     repair = new RecordRepair(state, loop, fetchScheduler);
     quota = new HostQuota(state, hostPolicy);
-    sources = new BacklogSources(state, loop, sessions, dials);
-    uploads = new UploadWindow(loop);
+    backlogs = new BacklogScheduler(state, loop, sessions, dials);
     expiryClock = new ExpiryClock(state, loop, hostPolicy, durability);
     snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, durability);
     HiddenAncestors hiddenAncestors = addComponent(new HiddenAncestors(state, sessions));
@@ -196,14 +193,12 @@ abstract class SyncEngine implements ChannelTable.Listener {
         loop,
         lastError,
         sessions,
-        dials,
         durability,
         summarizer,
         fetchScheduler,
         repair,
         quota,
-        sources,
-        uploads,
+        backlogs,
         expiryClock,
         snapshotDemand,
         hiddenAncestors,
@@ -346,6 +341,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   /** Runs {@code updateTopology} if its inputs have changed, and chooses the sources. */
   final void updatePeers(Runnable updateTopology) {
+    summarizer.detectChanges();
     if (loop.hasTopologyChanged()) {
       loop.markTopologyUpdated();
       sessions.forEach(SyncSession::updateTrust);
@@ -353,8 +349,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
       statusReporter.setConnectedPeerCount(sessions.countUsablePeers());
     }
     dials.getHandshakes().forEach(OutgoingHandshake::refreshOpeningMessage);
-    sources.updateLimits();
-    uploads.removeEndedUploads();
+    backlogs.sendRequests();
   }
 
   /** Sends what is due, and asks for the confirmation of {@code awaitedPosition}. */

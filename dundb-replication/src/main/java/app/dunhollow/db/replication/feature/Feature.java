@@ -14,6 +14,9 @@ public enum Feature {
   /** The machine reads {@code Batch.packed}. */
   PACKED_ENTRIES(2),
 
+  /** The machine offers and requests ranges of the log, and exchanges lists of neighbors. */
+  PULLS_BACKLOG(10),
+
   /** The host accepts another host's replication stream. */
   REPLICATION_STREAM(16),
 

@@ -74,6 +74,18 @@ public final class OrderedMessages {
     deliverMessages();
   }
 
+  /** Returns the size of the messages that wait, by which their number is limited too. */
+  public long getHeldBytes() {
+    return heldBytes;
+  }
+
+  /** Takes back the {@code message} that is being handled, and waits for {@link #resume}. */
+  public void deferMessage(SyncMessage message) {
+    waiting = true;
+    heldBytes += countBytes(message);
+    messages.add(0, message);
+  }
+
   /**
    * Fetches the offered {@code objects}. {@code onComplete} must lead to a call of {@link #resume}.
    */

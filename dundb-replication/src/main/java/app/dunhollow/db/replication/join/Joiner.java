@@ -29,7 +29,6 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.OwnAddresses;
 import app.dunhollow.db.replication.state.ReplicaState;
-import app.dunhollow.db.replication.topology.ReliefPeriod;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -60,7 +59,6 @@ public final class Joiner {
   private final SessionFactory sessionFactory;
   private final LogSummarizer summarizer;
   private final ExpiryClock expiryClock;
-  private final ReliefPeriod relief;
   private final LocalSharing sharing;
   private final Invitation invitation;
   private ByteString proof;
@@ -93,7 +91,6 @@ public final class Joiner {
       SessionFactory sessionFactory,
       LogSummarizer summarizer,
       ExpiryClock expiryClock,
-      ReliefPeriod relief,
       LocalSharing sharing) {
     this.state = state;
     this.sharing = sharing;
@@ -104,7 +101,6 @@ public final class Joiner {
     this.sessionFactory = sessionFactory;
     this.summarizer = summarizer;
     this.expiryClock = expiryClock;
-    this.relief = relief;
     monitor = new TransferMonitor(loop);
     List<Invitation> invitations = state.getGate().getInvitations();
     invitation = invitations.get(invitations.size() - 1);
@@ -266,9 +262,6 @@ public final class Joiner {
     monitor.startTransfer(channel);
     if (accepted.hasFleetMillis()) {
       expiryClock.recordFleetTime(accepted.getFleetMillis());
-    }
-    if (invitation.getDonors().stream().noneMatch(donor -> donor.id().equals(channel.getPeer()))) {
-      relief.start(transfer);
     }
   }
 

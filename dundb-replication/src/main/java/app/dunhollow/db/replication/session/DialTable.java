@@ -10,14 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The sync streams that this machine has opened, and whose peers have not answered. */
 public final class DialTable {
-  /** Up to this many devices all dial each other. */
-  public static final int MAX_MESH_DEVICE_COUNT = 9;
 
   /** Dials of one round are answered within about this time of each other. */
   public static final long ANSWER_SPREAD_MILLIS = 200;
 
   private final Map<MachineId, OutgoingHandshake> handshakes = new LinkedHashMap<>();
-  private int peerCount = 1;
 
   public void add(OutgoingHandshake handshake) {
     handshakes.put(handshake.getPeer().id(), handshake);
@@ -42,16 +39,5 @@ public final class DialTable {
   public boolean hasFailed(MachineId peer) {
     OutgoingHandshake handshake = handshakes.get(peer);
     return handshake != null && handshake.getChannel().hasDialFailed();
-  }
-
-  /** Returns the number of peers that are connected or being dialed, and at least 1. */
-  int getPeerCount() {
-    return peerCount;
-  }
-
-  public void updatePeerCount(Set<MachineId> connected) {
-    long dialedCount =
-        handshakes.keySet().stream().filter(peer -> !connected.contains(peer)).count();
-    peerCount = Math.max(1, connected.size() + (int) dialedCount);
   }
 }

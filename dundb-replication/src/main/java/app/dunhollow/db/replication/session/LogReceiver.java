@@ -85,6 +85,11 @@ public final class LogReceiver {
     return awaitingRestart;
   }
 
+  /** Returns whether {@code batch} follows a false assumption, and precedes the restart. */
+  boolean discardsBatch(Batch batch) {
+    return awaitingRestart && !batch.getRestarted();
+  }
+
   /** Notes the tips in {@code summary} that the peer must not assume to be here. */
   void inspectSummary(LogSummary summary) {
     for (EntryId tip : EntryId.fromMessages(summary.getTipsList())) {
@@ -108,7 +113,7 @@ public final class LogReceiver {
 
   /** Stores {@code batch}, unless {@link #isAwaitingRestart} holds afterward. */
   void handleBatch(Batch batch) {
-    if (awaitingRestart && !batch.getRestarted()) {
+    if (discardsBatch(batch)) {
       return;
     }
     List<EntryId> falseAssumptions = EntryId.fromMessages(batch.getAssumedList());

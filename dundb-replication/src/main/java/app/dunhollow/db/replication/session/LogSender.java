@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.RangeRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.QuotaAllowance;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -66,6 +67,7 @@ public final class LogSender {
   /** The latest entry of each chain that the peer has sent on another session. */
   private final Map<ChainId, EntryId> siblingTips = new LinkedHashMap<>(0);
 
+  private final ExpectedEntries expectedEntries = new ExpectedEntries();
   private Coverage peerCoverage;
 
   /** Kept, so that entries which arrive here by another path are not sent to the peer. */
@@ -153,6 +155,51 @@ public final class LogSender {
     return true;
   }
 
+  /** Learns that the peer holds {@code tips}. */
+  void recordPeerTips(List<EntryId> tips) {
+    Set<ChainId> chains = new HashSet<>();
+    tips.forEach(tip -> chains.add(tip.chain()));
+    unknownPeerTips.removeIf(tip -> peerCoverage.addEntry(tip) || chains.contains(tip.chain()));
+    unknownPeerTips.addAll(tips);
+    if (!staging) {
+      assumeAncestors();
+      position = peerCoverage.extendPrefix(position, log.getEnd());
+    }
+  }
+
+  void applyRequest(RangeRequest request) {
+    recordPeerTips(EntryId.fromMessages(request.getHeldTipsList()));
+    expectedEntries.addRange(request.getPosition(), request.getExpectedPrefixesList());
+  }
+
+  /** The peer is not caught up until a batch has reached the offered position. */
+  void recordOffer() {
+    endAnnounced = false;
+  }
+
+  /** Tells the peer once the items up to {@code endPosition} have been sent or skipped. */
+  void announcePosition(long endPosition) {
+    if (!staging && hasSent(endPosition) && announcedPosition.getPosition() < endPosition) {
+      sendConfirmation();
+    }
+  }
+
+  /** Returns the tips after {@code startPosition} that the peer may lack. */
+  List<EntryId> listBacklogTips(long startPosition) {
+    List<EntryId> tips = log.getAncestry().getTipsAfter(Math.max(position, startPosition));
+    tips.removeIf(peerCoverage::containsEntry);
+    return tips;
+  }
+
+  /** Returns how many of the entries that the peer may lack belong to {@code chain}, in percent. */
+  long computeBacklogPercent(ChainId chain) {
+    long itemCount =
+        Math.min(log.getEnd() - position, peerCoverage.countUncoveredEntries(position));
+    return log.getAncestry().getTips(chain).stream().allMatch(peerCoverage::containsEntry)
+        ? 0
+        : 100 * log.getAncestry().countEntriesAfter(chain, position) / Math.max(1, itemCount);
+  }
+
   /**
    * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
    */
@@ -211,7 +258,7 @@ public final class LogSender {
   /**
    * The two streams have no common order, so the peer verifies that it still holds those entries.
    */
-  void assumeSiblingEntries() {
+  private void assumeSiblingEntries() {
     for (EntryId tip : siblingTips.values()) {
       if (!peerCoverage.containsEntry(tip) && peerCoverage.addEntry(tip)) {
         unsentAssumptions.add(tip);
@@ -310,7 +357,8 @@ public final class LogSender {
     offers.sendLogObjects();
     while (position < Math.min(endPosition, log.getEnd())
         && channel.getStream().isWritable()
-        && sendNextItems(endPosition, awaitedPosition)) {
+        && sendNextItems(
+            Math.min(endPosition, expectedEntries.findRangeEnd(position)), awaitedPosition)) {
       offers.sendLogObjects();
     }
     if (hasSentAll()
@@ -422,6 +470,7 @@ public final class LogSender {
     announcedPosition = LogPosition.getDefaultInstance();
     confirmationRequestedPosition = 0;
     unsentAssumptions.clear();
+    expectedEntries.clear();
     offers.cancelLogOffers();
     staging = false;
     endAnnounced = false;
@@ -447,7 +496,8 @@ public final class LogSender {
       boolean heldByPeer =
           peerCoverage.containsItem(item)
               || (item instanceof EntryItem entry
-                  && hiddenAncestors.isRedundantAndUndeliverable(entry));
+                  && (hiddenAncestors.isRedundantAndUndeliverable(entry)
+                      || (!staging && expectedEntries.trySkip(entry, log.getAncestry()))));
       if (!heldByPeer && !offers.tryReserve(item)) {
         sendUnlessEmpty(batch, awaitedPosition);
         return false;
@@ -536,6 +586,7 @@ public final class LogSender {
       batch.setConfirmationRequested(true);
     }
     endAnnounced = hasSentAll();
+    unsentAssumptions.addAll(expectedEntries.drainAssumptions());
     batch
         .setPosition(announcedPosition)
         .setMore(!endAnnounced)

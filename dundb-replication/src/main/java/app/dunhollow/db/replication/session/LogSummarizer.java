@@ -18,14 +18,12 @@ import java.util.List;
 
 /** Describes this machine's log to a peer: by its frontier, its changes, or only a hash. */
 public final class LogSummarizer {
-  /** More tips than this take over 1 KB. */
-  private static final int MAX_BRIEF_TIP_COUNT = 12;
-
-  /** More than a group of 64 devices has, with two chains per device. */
-  private static final int TIP_COUNT_LIMIT = 200;
 
   /** A log that has not changed for this long probably equals the peer's. */
   private static final long IDLE_MILLIS = 60_000;
+
+  /** An entry is recent for one to two times this period, which outlasts a flood at 900 ms. */
+  private static final long RECENT_MILLIS = 5_000;
 
   /** With the handshake, this many tips stay below 2 KB. */
   private static final int MAX_EMPTY_RECONNECT_TIP_COUNT = 16;
@@ -42,6 +40,13 @@ public final class LogSummarizer {
   private final long startupEndMillis;
   private long observedLogEnd;
   private long idleMillis;
+
+  /** The ends of the log before the present period of growth, and before the previous one. */
+  private long periodStartPosition;
+
+  private long previousStartPosition;
+  private long periodEndMillis = Long.MIN_VALUE / 2;
+
   private long hashedLogEnd = -1;
   private ByteString frontierHash = ByteString.EMPTY;
 
@@ -57,9 +62,23 @@ public final class LogSummarizer {
   /** Notes whether the log has grown since the previous call. */
   public void detectChanges() {
     if (observedLogEnd != state.getLog().getEnd()) {
+      if (clock.getMonotonicMillis() >= periodEndMillis) {
+        previousStartPosition = getOldPosition();
+        periodStartPosition = observedLogEnd;
+        periodEndMillis = clock.getMonotonicMillis() + RECENT_MILLIS;
+      }
       observedLogEnd = state.getLog().getEnd();
       idleMillis = clock.getMonotonicMillis() + IDLE_MILLIS;
     }
+  }
+
+  /** Returns the prefix of the log that has been here so long that any neighbor may hold it too. */
+  long getOldPosition() {
+    long nowMillis = clock.getMonotonicMillis();
+    if (nowMillis >= periodEndMillis + RECENT_MILLIS) {
+      return observedLogEnd;
+    }
+    return nowMillis >= periodEndMillis ? periodStartPosition : previousStartPosition;
   }
 
   /** Returns when the log counts as idle, unless it grows. */
@@ -139,29 +158,12 @@ public final class LogSummarizer {
     return LogSummaries.isFrontierSmall(state.getAncestry());
   }
 
-  /**
-   * For a passive session: replaces many tips by their hash, which costs a round trip if the peer's
-   * log differs.
-   */
-  LogSummary.Builder createCompactSummary(MachineId peer) {
-    LogSummary.Builder changes = describeChanges(peer);
-    boolean idle = wasIdleAt(clock.getMonotonicMillis());
-    if (changes.getTipsCount() <= (idle ? MAX_BRIEF_TIP_COUNT : TIP_COUNT_LIMIT)) {
-      return changes;
-    }
-    return describeByHash();
-  }
-
   LogSummary.Builder describeByHash() {
     return LogSummary.newBuilder()
         .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
         .setRequiredSnapshotInTables(state.getDetachedItems().hasRequiredSnapshotInTables())
         .setFrontierHash(getFrontierHash())
         .setLogEnd(state.getLog().getPrefix());
-  }
-
-  boolean exceedsTipLimit() {
-    return state.getAncestry().getTipCount() > TIP_COUNT_LIMIT;
   }
 
   /** Returns whether the hash or the complete tips in {@code peerSummary} equal this frontier. */

@@ -28,16 +28,22 @@ public final class OutgoingHandshake implements ChannelHandler {
   /** Covers the first attempt over UDP and over TCP at 900 ms. */
   private static final long FIRST_ATTEMPT_MILLIS = 2_500;
 
+  /** The padding of a first attempt has room for this many tips. */
+  private static final int MAX_FIRST_TIP_COUNT = 48;
+
+  /** This many tips fit one packet. */
+  private static final int MAX_LATER_TIP_COUNT = 8;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final DialBackoff backoff;
-  private final SyncSessionTable sessions;
   private final DialTable dials;
   private final SessionFactory sessionFactory;
   private final Durability durability;
   private final LogSummarizer summarizer;
   private final Endpoint peer;
   private final Route route;
+  private final boolean expectedSource;
   private final DialPriority priority;
   private final Channel channel;
   private final long startMillis;
@@ -59,24 +65,23 @@ public final class OutgoingHandshake implements ChannelHandler {
       Durability durability,
       LogSummarizer summarizer,
       Candidate candidate,
-      Route route) {
+      boolean expectedSource) {
     this.state = state;
     this.loop = loop;
     this.backoff = backoff;
-    this.sessions = sessions;
     this.dials = dials;
     this.sessionFactory = sessionFactory;
     this.durability = durability;
     this.summarizer = summarizer;
     this.peer = candidate.endpoint();
-    this.route = route;
+    this.expectedSource = expectedSource;
+    route = sessions.createRoute(true, true);
     priority = candidate.priority();
     startMillis = loop.getNowMillis();
 
     openingMessage = createOpeningMessage();
 
-    // The peer answers an active opening with all that this machine has missed.
-    boolean expectsBacklog = route.getActive() && priority == DialPriority.NORMAL;
+    boolean expectsBacklog = expectedSource && priority == DialPriority.NORMAL;
     channel =
         channels.dial(
             this,
@@ -92,22 +97,29 @@ public final class OutgoingHandshake implements ChannelHandler {
     return priority;
   }
 
-  public boolean isActive() {
-    return route.getActive();
-  }
-
   public Channel getChannel() {
     return channel;
   }
 
-  /** Returns whether the opening message is active, and its first attempt may still be answered. */
-  boolean isFirstActiveAttempt() {
-    return route.getActive() && !channel.hasDialFailed() && isFirstAttempt();
+  /**
+   * Returns whether the peer answers with all that this machine has missed, if it is reachable.
+   * After the first attempt, another member is as likely to answer first as this one.
+   */
+  boolean expectsPush() {
+    return expectedSource
+        && (state.getMembership().getRole(peer.id()) == null
+            || state.getMembership().getDevices().size() <= 2
+            || isFirstAttempt());
+  }
+
+  long getStartMillis() {
+    return startMillis;
   }
 
   public void refreshOpeningMessage() {
     if ((state.getLog().getEnd() != describedLogEnd && loop.pollDeadline(refreshMillis))
-        || (!openingMessage.getState().getSummary().hasFrontierHash() && sendsOnlyHash())) {
+        || openingMessage.getState().getSummary().getTipsCount() > getMaxTipCount()
+        || openingMessage.getState().getPullsBacklog() == expectsPush()) {
       openingMessage = createOpeningMessage();
     }
   }
@@ -167,52 +179,46 @@ public final class OutgoingHandshake implements ChannelHandler {
             .setProof(last.toBuilder().setSummary(summarizer.describeForOlderPeer(peer.id()))));
   }
 
+  /** A hash instead of the tips costs a round trip if the peer's log differs. */
   private LogSummary.Builder describeSummary() {
-    if (route.getActive()) {
-      return summarizer.describeChanges(peer.id());
-    }
-    return sendsOnlyHash()
-        ? summarizer.describeByHash()
-        : summarizer.createCompactSummary(peer.id());
+    LogSummary.Builder changes = summarizer.describeChanges(peer.id());
+    return changes.getTipsCount() <= getMaxTipCount() ? changes : summarizer.describeByHash();
   }
 
   /**
-   * A fallback gets only a hash, so that it does not repeat the backlog that the expected upstream
-   * sends after an outage. Directly after a fault there is little backlog, and no time to spare.
+   * Directly after a fault there is no time to spare. Later attempts are many, and a fallback host
+   * must not repeat what the expected one sends after an outage.
    */
-  private boolean sendsOnlyHash() {
-    return (isFallbackHost() || isFallbackMember())
-        && (summarizer.isStarting() || !summarizer.isFrontierSmall() || !isFirstAttempt());
-  }
-
-  /** The upstream in {@link #route} may have been lost since the dial began. */
-  private boolean isFallbackHost() {
-    return !route.getActive()
-        && (route.getUpstream().isEmpty() || sessions.getDefaultRoute().getUpstream().isEmpty())
-        && state.getMembership().isHost(peer.id());
-  }
-
-  /** After a heal, a host normally answers first, and ends the search for members. */
-  private boolean isFallbackMember() {
-    return priority.isLow()
-        && route.getUpstream().isEmpty()
-        && !state.getMembership().getHosts().isEmpty();
+  private int getMaxTipCount() {
+    if (state.isHost() || state.getMembership().getRole(peer.id()) == null) {
+      if (expectedSource) {
+        return Integer.MAX_VALUE;
+      }
+      return !summarizer.isStarting() && isFirstAttempt() ? MAX_FIRST_TIP_COUNT : -1;
+    }
+    if (!priority.isLow() && isFirstAttempt()) {
+      return MAX_FIRST_TIP_COUNT;
+    }
+    boolean worthListing =
+        durability.getUnreplicatedEnd() > 0
+            || state.getAncestry().getTipCount() <= MAX_LATER_TIP_COUNT;
+    return worthListing && priority != DialPriority.IDLE ? MAX_LATER_TIP_COUNT : 0;
   }
 
   private SyncMessage createOpeningMessage() {
     describedLogEnd = state.getLog().getEnd();
     refreshMillis = loop.getNowMillis() + REFRESH_INTERVAL_MILLIS;
     SessionState.Builder opening =
-        SessionState.newBuilder().setRoute(route).setSummary(describeSummary());
+        SessionState.newBuilder()
+            .setRoute(route)
+            .setSummary(describeSummary())
+            .setPullsBacklog(!expectsPush());
     if ((!durability.getCursors().getCursor(peer.id()).hasReceived()
-            && (state.isHost() || route.getActive() || durability.getUnreplicatedEnd() > 0))
+            && (expectedSource || durability.getUnreplicatedEnd() > 0))
         && state.getMembership().isHost(peer.id())) {
       opening.setFounding(state.getMembership().getFounding().toByteString());
     }
-    // A root that finds another tree would otherwise receive its backlog from every member.
-    if (priority.isLow() && state.getMembership().getHosts().isEmpty()) {
-      opening.setReceiveLimit(0);
-    }
+
     return SyncMessage.newBuilder().setState(opening).build();
   }
 }

@@ -1,125 +1,132 @@
 package app.dunhollow.db.replication.session;
 
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.proto.RangeOffer;
+import app.dunhollow.db.replication.proto.RangeRequest;
+import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
 
-/** Decides how much of the log one session sends, given the routes and the peer's limit. */
+/**
+ * Decides how much of the log one active session sends. To a peer that pulls, it pushes a few
+ * recent entries, and offers any other backlog until the peer requests it. See
+ * journal/neighbor-rings.md.
+ */
 public final class SendPolicy {
-  /** The limit of a session that sends as the routes say. */
-  static final long NO_LIMIT = -1;
+  /** Duplicates of a backlog up to this size cost less than the round trip of an offer. */
+  static final long SMALL_BACKLOG_BYTES = 32 * 1024;
 
-  /** An older summary would cause large resends, so an activated session waits for a new one. */
-  private static final long MAX_SUMMARY_AGE_MILLIS = 2_000;
+  /** Six neighbors get this much from an uplink of 5 Mbit/s in the time of an offer at 900 ms. */
+  private static final long MAX_CREDIT_BYTES = 256 * 1024;
 
-  /** A backlog up to this size is cheaper to resend than to wait a round trip for a new summary. */
-  private static final long MAX_BLIND_RESEND_BYTES = 128 * 1024;
+  /** Twice the peak of a group, which is 40 small commits a second. */
+  private static final long CREDIT_BYTES_PER_MILLI = 32;
 
-  /** A backlog up to this size, such as a new write, ignores the limit of an active session. */
-  static final long MAX_UNLIMITED_BYTES = 8 * 1024;
+  /** This much, such as one write, needs no credit. */
+  private static final long FREE_BYTES = 8 * 1024;
+
+  private static final long OFFER_INTERVAL_MILLIS = 100;
+
+  /** A slow receiver delays the next upload by at most this time. */
+  private static final long UPLOAD_TURN_MILLIS = 2_000;
+
+  /** No event reports that a stream's queue has drained. */
+  private static final long UPLOAD_POLL_MILLIS = 50;
 
   private final ReplicaState state;
   private final EventLoop loop;
   private final SyncSessionTable sessions;
-
-  private final UploadWindow uploads;
+  private final LogSummarizer summarizer;
+  private final BacklogScheduler backlogs;
+  private final Durability durability;
   private final LogSender sender;
-  private final RedundancyWindow redundancy;
-
-  private final ForwardingDelay forwardingDelay;
-  private final SiblingDelay siblingDelay;
   private final DepartureDelay departureDelay;
-  private long summaryExpiryMillis = Long.MIN_VALUE;
-  private boolean sending;
-  private long limit = NO_LIMIT;
+  private boolean active;
+  private boolean hasPeerSummary;
+  private boolean peerPulls;
 
-  /** The end of the prefix that the session has begun to send. */
-  private long targetPosition;
+  /** The prefix that the session sends without another decision. */
+  private long grantedPosition;
+
+  private long requestedPosition;
+  private long offeredPosition;
+  private long nextOfferMillis = Long.MIN_VALUE;
+
+  /** When the credit for pushes was 0, or would have been without its limit. */
+  private long zeroCreditMillis = Long.MIN_VALUE;
+
+  private long uploadTurnEndMillis = Long.MIN_VALUE;
 
   /** The prefix that the peer may receive before its admission has arrived in order. */
   private long provedPosition;
 
-  public SendPolicy(
+  SendPolicy(
       ReplicaState state,
       EventLoop loop,
       SyncSessionTable sessions,
-      DialTable dials,
+      LogSummarizer summarizer,
+      BacklogScheduler backlogs,
       Durability durability,
-      UploadWindow uploads,
       LogSender sender) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
-
-    this.uploads = uploads;
+    this.summarizer = summarizer;
+    this.backlogs = backlogs;
+    this.durability = durability;
     this.sender = sender;
-    redundancy = new RedundancyWindow(state, loop, sessions, dials, durability);
-
-    forwardingDelay = new ForwardingDelay(state, loop, sessions, dials);
-    siblingDelay = new SiblingDelay(state, loop, sessions);
     departureDelay = new DepartureDelay(state, durability);
   }
 
-  /** Returns whether the session is active, and knows well enough what the peer holds. */
+  /** Returns whether the session is active, and knows what the peer holds. */
   boolean isSending() {
-    return sending;
+    return hasPeerSummary && active;
   }
 
-  boolean hasPeerSummary() {
-    return summaryExpiryMillis != Long.MIN_VALUE;
+  void setActive(boolean newActive) {
+    active = newActive;
   }
 
-  boolean hasRecentSummary() {
-    return loop.getNowMillis() < summaryExpiryMillis;
+  /** After a {@code restart}, the peer has to request its ranges again. */
+  void recordSummary(boolean restart) {
+    hasPeerSummary = true;
+    if (restart) {
+      grantedPosition = 0;
+      requestedPosition = 0;
+      offeredPosition = 0;
+    }
   }
 
-  void recordSummary() {
-    summaryExpiryMillis = loop.getNowMillis() + MAX_SUMMARY_AGE_MILLIS;
+  /** Sets the peer's {@code SessionState.pulls_backlog}. */
+  void setPeerPulls(SyncSession session, boolean pulls) {
+    peerPulls = pulls && session.getChannel().hasFeature(Feature.PULLS_BACKLOG);
   }
 
-  /** Sets the peer's {@code SessionState.receive_limit}. */
-  void setLimit(long position) {
-    limit = position;
+  boolean hasRequest() {
+    return !sender.hasSent(Math.max(requestedPosition, grantedPosition));
   }
 
-  void setActive(boolean active) {
-    sending =
-        active
-            && (sending
-                || hasRecentSummary()
-                || (hasPeerSummary() && sender.estimateBacklogBytes() <= MAX_BLIND_RESEND_BYTES));
-  }
-
-  /** See {@link RedundancyWindow#reopen}. */
-  boolean reopenRedundancyWindow() {
-    return redundancy.reopen();
+  void handleRequest(RangeRequest request) {
+    requestedPosition = request.getPosition();
+    grantedPosition = requestedPosition == 0 ? 0 : grantedPosition;
+    sender.applyRequest(request);
   }
 
   /** Sends what is due on {@code session}; see {@link LogSender#sendItems}. */
   void sendItems(SyncSession session, long awaitedPosition) {
-    long logEnd = state.getLog().getEnd();
-    if (sending
-        && (limit == NO_LIMIT
-            ? !forwardingDelay.isWaiting(session)
-            : sender.estimateBacklogBytes() <= MAX_UNLIMITED_BYTES)) {
-      if (!siblingDelay.isWaiting(session) && tryStartUpload(session, logEnd)) {
-        sender.sendItems(
-            departureDelay.computeSendLimit(session),
-            Math.max(awaitedPosition, uploads.getAwaitedPosition(session)));
-        targetPosition = logEnd;
-      }
-    } else if (hasPeerSummary()) {
-      long endPosition =
-          sender.isInsideSnapshot()
-              ? Long.MAX_VALUE
-              : Math.max(Math.min(limit, logEnd), redundancy.reservePrefix(session));
-      if (endPosition > 0
-          && !isSentBySibling(session, endPosition)
-          && tryStartUpload(session, endPosition)) {
-        targetPosition = endPosition;
-        sendPrefix(session, endPosition);
-      }
+    if (!isSending()) {
+      return;
     }
+    long endPosition = Math.min(state.getLog().getEnd(), departureDelay.computeSendLimit(session));
+    sendGrantedItems(endPosition, awaitedPosition);
+    if (sender.hasSent(grantedPosition) && !sender.hasSent(endPosition)) {
+      grantItems(session, endPosition);
+      sendGrantedItems(endPosition, awaitedPosition);
+    }
+    sender.announcePosition(requestedPosition);
   }
 
   /** Records that the peer has proved its membership against all records of the present log. */
@@ -138,59 +145,96 @@ public final class SendPolicy {
   /** Sends the prefix that a peer may receive although it is neither a member nor a host. */
   void sendToUntrustedPeer(SyncSession session) {
     long endPosition = Math.max(provedPosition, sessions.getDeliveryPosition(session.getPeer()));
-    if (hasPeerSummary() && endPosition > 0) {
-      sendPrefix(session, endPosition);
+    if (hasPeerSummary && endPosition > 0) {
+      sender.sendItems(Math.min(endPosition, departureDelay.computeSendLimit(session)), 0);
     }
   }
 
-  /** Sends the items up to {@code endPosition}. Only an upload asks for a confirmation. */
-  private void sendPrefix(SyncSession session, long endPosition) {
+  private void sendGrantedItems(long endPosition, long awaitedPosition) {
     sender.sendItems(
-        Math.min(endPosition, departureDelay.computeSendLimit(session)),
-        uploads.getAwaitedPosition(session));
+        sender.isInsideSnapshot() ? endPosition : Math.min(grantedPosition, endPosition),
+        awaitedPosition);
   }
 
-  /** Returns false if the backlog up to {@code endPosition} must wait for {@link #uploads}. */
-  private boolean tryStartUpload(SyncSession session, long endPosition) {
-    if (uploads.getAwaitedPosition(session) > 0
-        || sender.isInsideSnapshot()
-        || session.isServingJoin()
-        || !redundancy.isMostlyOwn(sender.getPosition(), endPosition)) {
-      return true;
+  private void grantItems(SyncSession session, long endPosition) {
+    boolean takesTurns = !state.isHost() && !session.isPeerHost() && !session.isServingJoin();
+    if (!peerPulls && !takesTurns) {
+      grantedPosition = endPosition;
+      return;
     }
-    long byteCount = sender.estimateBacklogBytes(endPosition);
-    // When many members return with their own entries, no root could forward them all.
-    if (byteCount <= MAX_UNLIMITED_BYTES
-        || (session.getExchange().wasPeerRootAtStart()
-            && sender.hasUnknownPeerTips()
-            && !sending)) {
-      return true;
+    long byteCount = sender.estimateBacklogBytes();
+    long ownPercent =
+        byteCount > SMALL_BACKLOG_BYTES
+            ? sender.computeBacklogPercent(new ChainId(state.getSelf(), false))
+            : 0;
+    boolean own = ownPercent > 50;
+    if (!own && (!peerPulls || tryUseCredit(byteCount))) {
+      grantedPosition = endPosition;
+      return;
     }
-    if (!sending && !uploads.hasProvedCapacity(byteCount)) {
-      return false;
+    // Nobody else can supply a new write, so its offer only keeps the peer from asking others.
+    boolean unoffered =
+        ownPercent >= 100
+            && offeredPosition <= sender.getPosition()
+            && !durability.isStoredByPeer(state.getLastOwnPosition(false))
+            && !sessions.isSecondary(session);
+    if (peerPulls && (unoffered || sender.hasSent(requestedPosition))) {
+      sendOffer(session, endPosition);
     }
-    uploads.addUpload(session, endPosition, byteCount);
-    return true;
+    long dueEndPosition = unoffered || !peerPulls ? endPosition : requestedPosition;
+    if (!sender.hasSent(dueEndPosition) && (!own || !takesTurns || tryTakeUploadTurn())) {
+      grantedPosition = dueEndPosition;
+    }
+  }
+
+  /** What this machine is still pulling counts too, because it would have to follow. */
+  private boolean tryUseCredit(long byteCount) {
+    long nowMillis = loop.getNowMillis();
+    zeroCreditMillis =
+        Math.max(zeroCreditMillis, nowMillis - MAX_CREDIT_BYTES / CREDIT_BYTES_PER_MILLI);
+    long creditBytes = (nowMillis - zeroCreditMillis) * CREDIT_BYTES_PER_MILLI;
+    boolean pushes =
+        (byteCount <= FREE_BYTES || byteCount + backlogs.getExpectedBytes() <= creditBytes)
+            && (byteCount <= SMALL_BACKLOG_BYTES
+                || sender.estimateBacklogBytes(summarizer.getOldPosition()) <= SMALL_BACKLOG_BYTES);
+    if (pushes) {
+      zeroCreditMillis += Math.min(byteCount, creditBytes) / CREDIT_BYTES_PER_MILLI;
+    }
+    return pushes;
   }
 
   /**
-   * Two machines that dialed each other have two sessions, of which one carries a large backlog.
+   * Concurrent copies of one author's backlog would all arrive late, while the first copy lets the
+   * other uplinks help. If this device has much to pull, those are busy with backlogs of their own.
    */
-  private boolean isSentBySibling(SyncSession session, long endPosition) {
-    return !sender.hasSent(endPosition)
-        && !sender.isInsideSnapshot()
-        && sessions.stream()
-            .anyMatch(
-                other ->
-                    other.getPeerInstance().equals(session.getPeerInstance())
-                        && other != session
-                        && ((other.isResponsive() && other.getSendPolicy().isSendingWithoutLimit())
-                            || (other.getSender().getPosition() > sender.getPosition()
-                                && other.getSendPolicy().targetPosition >= endPosition)))
-        && sender.estimateBacklogBytes(endPosition) > MAX_UNLIMITED_BYTES;
+  private boolean tryTakeUploadTurn() {
+    long nowMillis = loop.getNowMillis();
+    for (SyncSession other : sessions) {
+      if (other.getSendPolicy() != this
+          && nowMillis < other.getSendPolicy().uploadTurnEndMillis
+          && other.getChannel().getStream().hasUnsentData()
+          && backlogs.getExpectedBytes() <= SMALL_BACKLOG_BYTES) {
+        loop.runAgainBy(nowMillis + UPLOAD_POLL_MILLIS);
+        return false;
+      }
+    }
+    uploadTurnEndMillis = nowMillis + UPLOAD_TURN_MILLIS;
+    return true;
   }
 
-  boolean isSendingWithoutLimit() {
-    return sending && limit == NO_LIMIT;
+  private void sendOffer(SyncSession session, long endPosition) {
+    if (offeredPosition >= endPosition || !loop.pollDeadline(nextOfferMillis)) {
+      return;
+    }
+    RangeOffer.Builder offer =
+        RangeOffer.newBuilder()
+            .setPosition(endPosition)
+            .addAllTips(EntryId.toMessages(sender.listBacklogTips(offeredPosition)))
+            .setMeanEntryBytes(state.getLog().estimateEntryBytes())
+            .setHasSnapshot(state.getAncestry().hasSnapshotAfter(sender.getPosition()));
+    session.getChannel().sendMessage(SyncMessage.newBuilder().setRangeOffer(offer));
+    sender.recordOffer();
+    offeredPosition = endPosition;
+    nextOfferMillis = loop.getNowMillis() + OFFER_INTERVAL_MILLIS;
   }
 }

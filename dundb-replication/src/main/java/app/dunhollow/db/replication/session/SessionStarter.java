@@ -22,14 +22,12 @@ public record SessionStarter(
     EventLoop loop,
     LastError lastError,
     SyncSessionTable sessions,
-    DialTable dials,
     Durability durability,
     LogSummarizer summarizer,
     FetchScheduler fetchScheduler,
     RecordRepair repair,
     HostQuota quota,
-    BacklogSources sources,
-    UploadWindow uploads,
+    BacklogScheduler backlogs,
     ExpiryClock expiryClock,
     SnapshotDemand snapshotDemand,
     HiddenAncestors hiddenAncestors,
@@ -48,7 +46,7 @@ public record SessionStarter(
             sessions,
             durability,
             fetchScheduler,
-            sources,
+            backlogs,
             channel,
             sending,
             receiving,
@@ -56,22 +54,17 @@ public record SessionStarter(
                 new StateExchange(
                     state,
                     loop,
-                    sessions,
-                    dials,
                     durability.getCursors(),
                     summarizer,
                     quota,
-                    sources,
+                    backlogs,
                     expiryClock,
                     owner,
                     receiving.log(),
                     route,
                     peerRoute),
             components);
-    if (sessions.isEmpty()) {
-      sources.recordReconnect();
-      uploads.recordReconnect();
-    }
+
     sessions.add(session);
     loop.markTopologyChanged();
     return session;
@@ -88,7 +81,7 @@ public record SessionStarter(
             state, loop, sessions, snapshotDemand, hiddenAncestors, channel, confirmations, offers);
     return new SyncSession.Sending(
         sender,
-        new SendPolicy(state, loop, sessions, dials, durability, uploads, sender),
+        new SendPolicy(state, loop, sessions, summarizer, backlogs, durability, sender),
         offers,
         server,
         confirmations,

@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import static app.dunhollow.db.replication.session.SendPolicy.NO_LIMIT;
-
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.expiry.ExpiryClock;
@@ -18,42 +16,38 @@ import app.dunhollow.db.replication.state.SnapshotRequirement;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends and handles the {@code SessionState} messages of one session: routes, summaries and limits.
+ * Sends and handles the {@code SessionState} messages of one session: routes, summaries and modes.
  */
 public final class StateExchange {
   private final ReplicaState replicaState;
   private final EventLoop loop;
-  private final SyncSessionTable sessions;
-  private final DialTable dials;
   private final PeerCursors cursors;
   private final LogSummarizer summarizer;
   private final HostQuota quota;
-  private final BacklogSources sources;
+  private final BacklogScheduler backlogs;
   private final SyncSession session;
   private final LogReceiver receiver;
   private final SendPolicy sendPolicy;
   private final FleetTimeExchange fleetTime;
-  private final boolean peerRootAtStart;
   private Route route;
   private Route peerRoute;
   private boolean hashMismatch;
   private boolean tipsRequested;
   private long snapshotWeight;
 
-  /** See {@code SessionState.receive_limit}. */
-  private long receiveLimit = NO_LIMIT;
+  /** The latest {@code SessionState.pulls_backlog} that this side has sent. */
+  private boolean pulling;
 
-  private long announcedReceiveLimit = NO_LIMIT;
+  /** The ends of a join exchange no states until the topology of one needs to. */
+  private boolean hasPeerState;
 
   public StateExchange(
       ReplicaState replicaState,
       EventLoop loop,
-      SyncSessionTable sessions,
-      DialTable dials,
       PeerCursors cursors,
       LogSummarizer summarizer,
       HostQuota quota,
-      BacklogSources sources,
+      BacklogScheduler backlogs,
       ExpiryClock expiryClock,
       SyncSession session,
       LogReceiver receiver,
@@ -61,17 +55,14 @@ public final class StateExchange {
       Route peerRoute) {
     this.replicaState = replicaState;
     this.loop = loop;
-    this.sessions = sessions;
-    this.dials = dials;
     this.cursors = cursors;
     this.summarizer = summarizer;
     this.quota = quota;
-    this.sources = sources;
+    this.backlogs = backlogs;
     this.session = session;
     this.receiver = receiver;
     this.route = route;
     this.peerRoute = peerRoute;
-    peerRootAtStart = peerRoute.getUpstream().isEmpty();
     sendPolicy = session.getSendPolicy();
     snapshotWeight = replicaState.getSnapshots().getCurrentWeight();
     fleetTime = new FleetTimeExchange(replicaState, expiryClock, session.getChannel());
@@ -85,8 +76,8 @@ public final class StateExchange {
     return peerRoute;
   }
 
-  boolean wasPeerRootAtStart() {
-    return peerRootAtStart;
+  boolean isPulling() {
+    return pulling;
   }
 
   /** Announces {@code newRoute}, or ends the session if neither side needs it. */
@@ -94,11 +85,7 @@ public final class StateExchange {
     if (!newRoute.getNeeded() && !peerRoute.getNeeded()) {
       session.getChannel().close();
     } else if (!newRoute.equals(route)) {
-      boolean activated = newRoute.getActive() && !route.getActive();
-      boolean reopened =
-          hasOtherPaths(route, newRoute)
-              && sendPolicy.reopenRedundancyWindow()
-              && !sendPolicy.isSending();
+      boolean wasActive = session.isActive();
       // A host does not use the upstream of a device.
       boolean relevant =
           !session.isPeerHost()
@@ -108,33 +95,15 @@ public final class StateExchange {
               || route.getActive() != newRoute.getActive();
       route = newRoute;
       sendPolicy.setActive(session.isActive());
-      if (activated) {
-        sources.updateLimits();
-      }
-      if (relevant || reopened) {
-        sendState(activated || reopened ? describeUpdate() : null);
+      if (relevant) {
+        sendState(session.isActive() && !wasActive ? describeSummary(false) : null);
       }
     }
   }
 
-  /** Returns whether this machine dialed with an active route, and the first answer is arriving. */
-  boolean isReceivingUnasked() {
-    return session.getChannel().isConnected() && route.getActive() && !sendPolicy.hasPeerSummary();
-  }
-
   /** Continues from the {@code opening} with which this machine dialed. */
   void recordOpeningState(SessionState opening) {
-    announcedReceiveLimit = readLimit(opening);
-  }
-
-  /** Tells the peer what this machine holds, as if it had asked. */
-  void scheduleSummary() {
-    tipsRequested = true;
-  }
-
-  /** Sets the limit that the next state announces. */
-  void setReceiveLimit(long position) {
-    receiveLimit = position;
+    pulling = opening.getPullsBacklog();
   }
 
   /** Applies the peer's first state on a stream that the peer opened, and answers it. */
@@ -142,8 +111,6 @@ public final class StateExchange {
     LogSummary summary = openingState.getSummary();
     applyLimitsAndTime(openingState);
     receiver.inspectSummary(summary);
-    sources.recordSummary(session, summary);
-    sources.updateLimits();
     if (summarizer.matchesFrontier(summary)) {
       cursors.recordEqualLog(session.getPeer(), summary.getLogEnd(), /* durable= */ false);
       sendState(summarizer.describeEqualLog(session.getPeer()));
@@ -151,7 +118,7 @@ public final class StateExchange {
       sendState(describeSummary(LogSummaries.needsCompleteAnswer(summary, replicaState.getLog())));
     } else {
       hashMismatch = true;
-      sendState(isWorthComparing() ? describeSummary(summarizer.isFrontierSmall()) : null);
+      sendState(session.isActive() ? describeSummary(summarizer.isFrontierSmall()) : null);
       return;
     }
     applySummary(summary);
@@ -159,10 +126,8 @@ public final class StateExchange {
 
   void handleState(SessionState state) {
     boolean wasActive = session.isActive();
-    boolean reopened =
-        hasOtherPaths(peerRoute, state.getRoute()) && sendPolicy.reopenRedundancyWindow();
     peerRoute = state.getRoute();
-    tipsRequested |= state.getHashMismatch() && isWorthComparing();
+    tipsRequested |= state.getHashMismatch();
     applyLimitsAndTime(state);
     loop.markTopologyChanged();
     if (state.hasSummary()) {
@@ -170,18 +135,17 @@ public final class StateExchange {
       applySummary(state.getSummary());
     }
     sendPolicy.setActive(session.isActive());
-    if ((session.isActive() || reopened) && !wasActive) {
-      sources.updateLimits();
-      sendState(describeUpdate());
+    if (session.isActive() && !wasActive) {
+      sendState(describeSummary(false));
     }
   }
 
   public void applySummary(LogSummary received) {
     LogSummary summary = summarizer.expandHash(received);
-    sources.recordSummary(session, summary);
+    backlogs.recordSummary(session, summary);
     session.getOptionalSnapshots().recordPeerSnapshot(summary.getSnapshotWeight());
     if (session.getSender().applySummary(summary)) {
-      sendPolicy.recordSummary();
+      sendPolicy.recordSummary(summary.getRestart());
       sendPolicy.setActive(session.isActive());
     } else if (summary.hasFrontierHash()) {
       hashMismatch = true;
@@ -199,11 +163,9 @@ public final class StateExchange {
     sendState(describeSummary(true).setRestart(restart));
   }
 
-  /** Sends requested tips and a changed limit, once they are due. */
+  /** Sends requested tips and any other change of the state, once they are due. */
   void sendPendingState() {
-    // Tips from before the upstream's transfer has ended would make this peer repeat it.
-    if (tipsRequested
-        && (session.isActive() || !isUpstreamSending() || sources.hasSoleEntries(session))) {
+    if (tipsRequested && session.isActive()) {
       sendState(describeSummary(false));
     }
     if (snapshotWeight != replicaState.getSnapshots().getCurrentWeight()) {
@@ -215,46 +177,19 @@ public final class StateExchange {
         sendFrontier(/* restart= */ false);
       }
     }
-    if (fleetTime.isUpdateOwed()) {
-      sendState(null);
-    }
-    // The end of a passive session's transfer needs no message.
-    if (receiveLimit != announcedReceiveLimit && (session.isActive() || receiveLimit != NO_LIMIT)) {
+    if (fleetTime.isUpdateOwed() || pulling != shouldPull()) {
       sendState(null);
     }
   }
 
-  private boolean isUpstreamSending() {
-    return sessions.stream()
-            .anyMatch(
-                other ->
-                    other.getRoute().getActive() && !other.isCaughtUp() && isInSyncWithPeer(other))
-        || (dials.getHandshakes().stream().anyMatch(OutgoingHandshake::isActive)
-            && !loop.pollDeadline(session.getStartMillis() + DialTable.ANSWER_SPREAD_MILLIS));
-  }
-
-  /** Returns whether {@code other} will bring what this session's peer holds. */
-  private boolean isInSyncWithPeer(SyncSession other) {
-    return !peerRoute.getUnreachableHostsList().contains(other.getPeer().bytes());
-  }
-
-  /**
-   * A passive session does not exchange a huge frontier, because it could send only a few entries.
-   */
-  private boolean isWorthComparing() {
-    return session.isActive() || !summarizer.exceedsTipLimit();
+  private boolean shouldPull() {
+    return hasPeerState && backlogs.shouldPull(session);
   }
 
   private LogSummary.Builder describeSummary(boolean complete) {
     MachineId peer = session.getPeer();
     return receiver.addUnprovedTips(
         complete ? summarizer.describeFrontier(peer) : summarizer.describeChanges(peer));
-  }
-
-  private LogSummary.Builder describeUpdate() {
-    return session.isActive()
-        ? describeSummary(false)
-        : receiver.addUnprovedTips(summarizer.createCompactSummary(session.getPeer()));
   }
 
   private void sendState(LogSummary.@Nullable Builder summary) {
@@ -266,13 +201,9 @@ public final class StateExchange {
     hashMismatch = false;
     if (summary != null) {
       state.setSummary(summary);
-    } else if (receiveLimit != announcedReceiveLimit && receiveLimit != 0) {
-      state.setSummary(describeSummary(false));
     }
-    if (receiveLimit != NO_LIMIT) {
-      state.setReceiveLimit(receiveLimit);
-    }
-    announcedReceiveLimit = receiveLimit;
+    pulling = shouldPull();
+    state.setPullsBacklog(pulling);
     fleetTime.addToState(state);
     Long remainingQuotaBytes = quota.findRemainingBytes(session.getPeer());
     if (remainingQuotaBytes != null) {
@@ -283,20 +214,11 @@ public final class StateExchange {
   }
 
   private void applyLimitsAndTime(SessionState state) {
-    sendPolicy.setLimit(readLimit(state));
+    hasPeerState = true;
+    sendPolicy.setPeerPulls(session, state.getPullsBacklog());
     fleetTime.handleState(state);
     if (state.hasRemainingQuotaBytes()) {
       session.getSender().getAllowance().setRemainingBytes(state.getRemainingQuotaBytes());
     }
-  }
-
-  private static long readLimit(SessionState state) {
-    return state.hasReceiveLimit() ? state.getReceiveLimit() : NO_LIMIT;
-  }
-
-  private static boolean hasOtherPaths(Route previous, Route next) {
-    return !previous.getUpstream().equals(next.getUpstream())
-        || previous.getUpstreamInstance() != next.getUpstreamInstance()
-        || !previous.getUnreachableHostsList().equals(next.getUnreachableHostsList());
   }
 }

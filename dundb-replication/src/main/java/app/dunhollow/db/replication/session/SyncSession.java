@@ -16,12 +16,13 @@ import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.proto.RangeOffer;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,7 @@ public final class SyncSession implements ChannelHandler {
   private final SyncSessionTable sessions;
   private final PeerCursors cursors;
   private final FetchScheduler fetchScheduler;
-  private final BacklogSources sources;
+  private final BacklogScheduler backlogs;
   private final List<SyncComponent> components;
   private final Channel channel;
   private final MachineId peer;
@@ -73,7 +74,6 @@ public final class SyncSession implements ChannelHandler {
   private final RefusedItems refusedItems;
   private final SendPolicy sendPolicy;
   private final StateExchange exchange;
-  private final StandbyExchange standby;
 
   private final long startMillis;
 
@@ -94,6 +94,9 @@ public final class SyncSession implements ChannelHandler {
   /** On a donor: the end of the log when it accepted the peer's join. */
   private long joinTargetPosition;
 
+  /** The position of the peer's latest offer. */
+  private long offeredPosition;
+
   /** Takes over {@code channel}, on which this side has announced {@code route}. */
   public SyncSession(
       ReplicaState state,
@@ -101,7 +104,7 @@ public final class SyncSession implements ChannelHandler {
       SyncSessionTable sessions,
       Durability durability,
       FetchScheduler fetchScheduler,
-      BacklogSources sources,
+      BacklogScheduler backlogs,
       Channel channel,
       Sending sending,
       Receiving receiving,
@@ -112,7 +115,7 @@ public final class SyncSession implements ChannelHandler {
     this.sessions = sessions;
     cursors = durability.getCursors();
     this.fetchScheduler = fetchScheduler;
-    this.sources = sources;
+    this.backlogs = backlogs;
     this.channel = channel;
     this.components = components;
     peer = channel.getPeer();
@@ -129,7 +132,6 @@ public final class SyncSession implements ChannelHandler {
     receiver = receiving.log();
     refusedItems = sending.refusedItems();
     exchange = createExchange.apply(this);
-    standby = new StandbyExchange(state, durability, channel);
     orderedMessages.setHandler(this::handleOrderedMessage);
     channel.setHandler(this);
     channel.getStream().markAuthorized();
@@ -143,12 +145,13 @@ public final class SyncSession implements ChannelHandler {
     return new PeerInstance(peer, getPeerRoute().getInstance());
   }
 
-  /** Returns the peer's upstream, or the peer if it is the root of a tree. */
-  public PeerInstance getPeerHub() {
-    return getPeerRoute().getUpstream().size() == MachineId.LENGTH
-        ? new PeerInstance(
-            new MachineId(getPeerRoute().getUpstream()), getPeerRoute().getUpstreamInstance())
-        : getPeerInstance();
+  /**
+   * Returns the peer if it is a present host, else the present host that it syncs with, or null.
+   */
+  public @Nullable MachineId findPeerHost() {
+    ByteString upstream = getPeerRoute().getUpstream();
+    MachineId host = upstream.size() == MachineId.LENGTH ? new MachineId(upstream) : peer;
+    return state.getMembership().isHost(host) ? host : null;
   }
 
   public Channel getChannel() {
@@ -245,20 +248,29 @@ public final class SyncSession implements ChannelHandler {
   }
 
   public boolean isCaughtUp() {
-    return receiver.isCaughtUp() && !orderedMessages.isWaiting();
+    return receiver.isCaughtUp()
+        && !orderedMessages.isWaiting()
+        && getReceivedPosition() >= offeredPosition;
   }
 
-  /** Returns null unless this is a passive session between two devices. */
-  public @Nullable StandbyExchange findStandbyExchange() {
-    return trusted && !isActive() && !state.isHost() && state.getMembership().getRole(peer) != null
-        ? standby
-        : null;
+  /** Returns the prefix of the peer's log that has been stored or refused. */
+  long getReceivedPosition() {
+    return receiver.getPeerPosition();
+  }
+
+  long getWaitingBytes() {
+    return orderedMessages.getHeldBytes();
+  }
+
+  /** Continues after {@link BacklogScheduler#tryAwaitAssumptions}, in a later task. */
+  void resumeBatches() {
+    channel.queueTask(orderedMessages::resume);
   }
 
   /** Returns whether the peer has named an entry that this machine lacks and would accept. */
   public boolean hasNamedMissingEntry() {
     Membership membership = state.getMembership();
-    return Stream.concat(sender.getUnknownPeerTips().stream(), standby.getPeerTips().stream())
+    return sender.getUnknownPeerTips().stream()
         .anyMatch(
             tip ->
                 !state.getAncestry().mayContainEntry(tip)
@@ -374,8 +386,6 @@ public final class SyncSession implements ChannelHandler {
     exchange.sendPendingState();
     if (isActive()) {
       channel.getExchanges().sendPendingRequest(channel);
-    } else if (findStandbyExchange() != null) {
-      standby.sendPending();
     }
     if (holdFanOut && sendPolicy.canHoldFanOut(this)) {
       return;
@@ -398,13 +408,14 @@ public final class SyncSession implements ChannelHandler {
   @Override
   public void handleMessage(SyncMessage message) {
     transferProgress.handleMessage(message);
+
     if (message.hasBatch()) {
       confirmations.recordPeerState(message.getBatch());
     }
     switch (message.getKindCase()) {
       case STATE -> exchange.handleState(message.getState());
-      case STANDBY_QUERY -> standby.handleQuery(message.getStandbyQuery());
-      case STANDBY_REPORT -> standby.handleReport(message.getStandbyReport());
+      case RANGE_OFFER -> handleRangeOffer(message.getRangeOffer());
+      case RANGE_REQUEST -> sendPolicy.handleRequest(message.getRangeRequest());
       case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
       case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
       default -> {
@@ -417,7 +428,15 @@ public final class SyncSession implements ChannelHandler {
 
   private void handleOrderedMessage(SyncMessage message) {
     switch (message.getKindCase()) {
-      case BATCH -> handleBatch(message.getBatch());
+      case BATCH -> {
+        if (!receiver.discardsBatch(message.getBatch())
+            && backlogs.tryAwaitAssumptions(this, message.getBatch())) {
+          orderedMessages.deferMessage(message);
+
+        } else {
+          handleBatch(message.getBatch());
+        }
+      }
       case SNAPSHOT_OFFER -> {
         optionalSnapshots.recordOffer(message.getSnapshotOffer());
         if (message.getSnapshotOffer().getOptional() || !receiver.isAwaitingRestart()) {
@@ -467,14 +486,23 @@ public final class SyncSession implements ChannelHandler {
   @Override
   public void handleClose() {
     sessions.remove(this);
+
     server.close();
     orderedMessages.releaseObjects();
     fetchScheduler.removePeer(channel);
   }
 
+  private void handleRangeOffer(RangeOffer offer) {
+    if (state.canSync() && state.isTrusted(peer)) {
+      offeredPosition = offer.getPosition();
+      backlogs.handleOffer(this, offer);
+      loop.markTopologyChanged();
+    }
+  }
+
   private void handleBatch(Batch batch) {
 
-    boolean restartRequested = receiver.isAwaitingRestart() && !batch.getRestarted();
+    boolean restartRequested = receiver.discardsBatch(batch);
     boolean wasCaughtUp = isCaughtUp();
 
     boolean wasMember = batch.getEntriesCount() > 0 && state.isTrusted(peer);
@@ -483,7 +511,6 @@ public final class SyncSession implements ChannelHandler {
     if (receiver.isCaughtUp()) {
       confirmations.recordCaughtUp(batch);
     }
-    sources.recordBatch(this, batch);
     loop.markTopologyChangedIf(isCaughtUp() != wasCaughtUp);
     if (isCaughtUp()
         && state.getGate().isRebuilding()
@@ -499,6 +526,7 @@ public final class SyncSession implements ChannelHandler {
       }
     } else if (!restartRequested) {
       exchange.sendFrontier(/* restart= */ true);
+      backlogs.recordRestart(this);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,6 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
   private final List<SyncSession> sessions = new CopyOnWriteArrayList<>();
   private Route defaultRoute;
   private Map<MachineId, Long> deliveryPositions = Map.of();
-  private long reconnectMillis;
   private boolean usedByDevice;
 
   /** {@code hostPolicy} is null on a device. */
@@ -35,9 +35,7 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
 
   @Override
   public boolean add(SyncSession session) {
-    if (sessions.isEmpty()) {
-      reconnectMillis = session.getStartMillis();
-    }
+
     usedByDevice |= isWithDevice(session);
     return sessions.add(session);
   }
@@ -107,11 +105,6 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
     return deliveryPositions.getOrDefault(peer, 0L);
   }
 
-  /** Returns when this machine last went from no session to one. */
-  public long getReconnectMillis() {
-    return reconnectMillis;
-  }
-
   /** Returns whether a peer other than a present host has had a session since the latest reset. */
   public boolean wasUsedByDevice() {
     return usedByDevice;
@@ -124,6 +117,34 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
 
   public void resetDeviceUse() {
     usedByDevice = sessions.stream().anyMatch(this::isWithDevice);
+  }
+
+  /**
+   * When two processes dialed each other, both keep the session that the greater id opened, once it
+   * has proved to work. The order of arrival cannot decide, because it differs between the two.
+   */
+  public boolean isRedundant(SyncSession session) {
+    return hasPrimary(session, other -> other.isCaughtUp() && other.isResponsive());
+  }
+
+  /** Returns whether the session that both ends will keep instead of {@code session} exists. */
+  boolean isSecondary(SyncSession session) {
+    return hasPrimary(session, other -> other.isResponsive() || other.isAwaitingConfirmation());
+  }
+
+  private boolean hasPrimary(SyncSession session, Predicate<SyncSession> isEligible) {
+    return !isOpenedByGreaterId(session)
+        && sessions.stream()
+            .anyMatch(
+                other ->
+                    other.getPeer().equals(session.getPeer())
+                        && other.getPeerInstance().equals(session.getPeerInstance())
+                        && isOpenedByGreaterId(other)
+                        && isEligible.test(other));
+  }
+
+  private boolean isOpenedByGreaterId(SyncSession session) {
+    return session.getChannel().isConnected() == (state.getSelf().compareTo(session.getPeer()) > 0);
   }
 
   /** Returns the other sessions with the process at the other end of {@code channel}. */

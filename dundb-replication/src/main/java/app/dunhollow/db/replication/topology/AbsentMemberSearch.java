@@ -8,7 +8,6 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.membership.HostlessDevices;
 import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -17,8 +16,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Chooses the members that have no session with a device's upstream, and that possibly only this
- * device can connect to the group.
+ * Chooses the members that neither a device's upstream nor its rings reach, and that possibly only
+ * this device can connect to the group.
  *
  * <p>A member that is registered at a relay of this device can dial it there, provided that it
  * knows of it. So a group that was founded with hosts, and whose devices only share relays, needs
@@ -31,13 +30,14 @@ final class AbsentMemberSearch {
   /** After an outage, the members reconnect to a host within this time of each other. */
   private static final long RECONNECT_SPREAD_MILLIS = 2_000;
 
-  private static final int MAX_EARLY_DIAL_COUNT = DialTable.MAX_MESH_DEVICE_COUNT - 1;
+  private static final int MAX_EARLY_DIAL_COUNT = 8;
 
   private final ReplicaState state;
   private final EventLoop loop;
   private final SyncSessionTable sessions;
   private final long startMillis;
   private List<Endpoint> watchedMembers = List.of();
+  private List<Endpoint> outsideMembers = List.of();
   private List<Address> relays = List.of();
   private long membershipVersion = -1;
 
@@ -64,7 +64,7 @@ final class AbsentMemberSearch {
     List<Endpoint> selected = new ArrayList<>();
     int dialCount = 0;
     for (Endpoint member : listWatchedMembers()) {
-      if (!prefixes.contains(MemberTree.getPrefix(member.id()))
+      if (!prefixes.contains(NeighborRings.getPrefix(member.id()))
           && (connected.contains(member.id())
               || dialCount++ < MAX_EARLY_DIAL_COUNT
               || loop.pollDeadline(upstream.getStartMillis() + RECONNECT_SPREAD_MILLIS))) {
@@ -74,19 +74,22 @@ final class AbsentMemberSearch {
     return Candidate.listOf(selected, DialPriority.IDLE);
   }
 
-  /**
-   * Returns the watched members outside {@code tree}, which is empty below a host. The searches of
-   * {@link MemberSelector} find most of them first.
-   */
-  List<Candidate> selectMembersOutside(MemberTree tree, long upstreamChangeMillis) {
-    if (!tree.containsMember(state.getSelf())) {
-      return List.of();
-    }
+  /** Returns whether a member may have to watch another, as far as this device can tell. */
+  boolean hasDistinctAddresses() {
+    return state.getMembership().getDevices().size() <= ReachableMembers.MAX_DEVICE_COUNT
+        && (!listWatchedMembers().isEmpty()
+            || relays.size() < state.getMachine().network().getLocalAddresses().size());
+  }
+
+  /** Returns the watched members that the rings do not connect to this device. */
+  List<Candidate> selectMembersOutside(ReachableMembers reachable, DialPriority priority) {
     List<Endpoint> absent = new ArrayList<>(listWatchedMembers());
-    absent.removeIf(member -> tree.containsMember(member.id()));
-    return absent.isEmpty() || !loop.pollDeadline(upstreamChangeMillis + RECONNECT_SPREAD_MILLIS)
-        ? List.of()
-        : Candidate.listOf(absent, DialPriority.IDLE);
+    absent.removeIf(member -> reachable.containsMember(member.id()));
+    if (!absent.isEmpty() && !reachable.isComplete()) {
+      absent.retainAll(outsideMembers);
+    }
+    outsideMembers = absent;
+    return Candidate.listOf(absent, priority);
   }
 
   /** Returns each member with the addresses at which only this device might start a connection. */
@@ -101,7 +104,7 @@ final class AbsentMemberSearch {
 
     Membership membership = state.getMembership();
     watchedMembers = new ArrayList<>(0);
-    if (membership.getDevices().size() <= MemberTree.MAX_DEVICE_COUNT) {
+    if (membership.getDevices().size() <= ReachableMembers.MAX_DEVICE_COUNT) {
       for (Endpoint member : membership.listDialableDevices(state.getSelf())) {
         List<Address> addresses = new ArrayList<>(member.addresses());
         if (!HostlessDevices.precedesHostsAndDevice(membership, member.id(), state.getSelf())) {

@@ -86,7 +86,7 @@ final class AddressHints {
   }
 
   private boolean leadsToHost(SyncSession session) {
-    return state.getMembership().isHost(session.getPeerHub().id());
+    return session.findPeerHost() != null;
   }
 
   private static Candidate addAddresses(Candidate candidate, List<Address> added) {

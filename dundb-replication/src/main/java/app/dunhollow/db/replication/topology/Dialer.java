@@ -56,9 +56,13 @@ public final class Dialer {
     this.summarizer = summarizer;
   }
 
-  /** Dials the {@code candidates} that are not {@code connected}, and ends all other dials. */
+  /**
+   * Dials the {@code candidates} that are not {@code connected}, and ends all other dials.
+   *
+   * @param isExpectedSource whether a peer is to push its whole backlog in its first answer
+   */
   void updateDials(
-      List<Candidate> candidates, Set<MachineId> connected, Predicate<Candidate> startsActive) {
+      List<Candidate> candidates, Set<MachineId> connected, Predicate<Candidate> isExpectedSource) {
     Map<Endpoint, DialPriority> priorities = new HashMap<>();
     candidates.forEach(
         candidate -> priorities.putIfAbsent(candidate.endpoint(), candidate.priority()));
@@ -92,10 +96,9 @@ public final class Dialer {
                 durability,
                 summarizer,
                 peer,
-                sessions.createRoute(true, startsActive.test(peer))));
+                isExpectedSource.test(peer)));
       }
     }
-    dials.updatePeerCount(connected);
   }
 
   /**

@@ -307,12 +307,12 @@ public final class HostTopology {
     boolean active =
         !session.isTrusted()
             || (session.isPeerHost()
-                && !isRedundant(session)
+                && !sessions.isRedundant(session)
                 && (isNeeded(session.getPeer()) || !session.isCaughtUp()));
     Route route = sessions.createRoute(false, active);
     if (session.isTrusted()
         && session.getPeerRoute().getNeedsConnectedPeers()
-        && state.getMembership().getDevices().size() <= MemberTree.MAX_DEVICE_COUNT) {
+        && state.getMembership().getDevices().size() <= ReachableMembers.MAX_DEVICE_COUNT) {
       route = route.toBuilder().addAllConnectedPeers(listPeerPrefixes()).build();
     }
     session.getExchange().setRoute(route);
@@ -324,28 +324,10 @@ public final class HostTopology {
             session ->
                 session.isResponsive()
                     || (session.isServingJoin() && !session.getChannel().isSuspected()))
-        .map(session -> MemberTree.getPrefix(session.getPeer()))
+        .map(session -> NeighborRings.getPrefix(session.getPeer()))
         .distinct()
         .sorted()
         .collect(Collectors.toList());
-  }
-
-  /**
-   * When two hosts dialed each other, both keep the session that the greater id opened, once it has
-   * proved to work. The order of arrival cannot decide, because it differs between the two.
-   */
-  private boolean isRedundant(SyncSession session) {
-    return !isOpenedByGreaterId(session)
-        && sessions.stream()
-            .anyMatch(
-                other ->
-                    other.getPeer().equals(session.getPeer())
-                        && isOpenedByGreaterId(other)
-                        && other.isCaughtUp());
-  }
-
-  private boolean isOpenedByGreaterId(SyncSession session) {
-    return session.getChannel().isConnected() == (state.getSelf().compareTo(session.getPeer()) > 0);
   }
 
   private boolean isUnreachable(MachineId host) {

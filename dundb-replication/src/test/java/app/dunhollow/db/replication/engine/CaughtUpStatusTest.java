@@ -15,7 +15,7 @@ class CaughtUpStatusTest {
   private static final long TIMEOUT_MILLIS = 120_000;
 
   @Test
-  void deviceIsNotCaughtUpWhileAStandbyPeerHasNamedAMissingCommit() {
+  void deviceIsNotCaughtUpWhileAPeerHasNamedAMissingCommit() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine writer = group.addMember();
     TestMachine member = group.addMember();
@@ -32,7 +32,7 @@ class CaughtUpStatusTest {
   }
 
   @Test
-  void exchangeWaitsForAStandbyPeersSmallWrite() {
+  void exchangeWaitsForAPeersSmallWrite() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine writer = group.addMember();
     TestMachine member = group.addMember();
@@ -46,7 +46,7 @@ class CaughtUpStatusTest {
   }
 
   @Test
-  void standbyPeersBacklogDelaysCaughtUpUntilItDisconnects() {
+  void peersBacklogDelaysCaughtUpUntilItDisconnects() {
     TestGroup group = new TestGroup(0, 50);
     TestMachine writer = group.addMember();
     TestMachine member = group.addMember();
@@ -64,7 +64,7 @@ class CaughtUpStatusTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void stalledStandbyPeerStillDelaysCaughtUp(boolean backlogReported) {
+  void stalledPeerStillDelaysCaughtUp(boolean backlogReported) {
     TestGroup group = new TestGroup(0, 900);
     TestMachine writer = group.addMember();
     TestMachine member = group.addMember();

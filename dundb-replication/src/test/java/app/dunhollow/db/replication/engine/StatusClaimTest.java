@@ -193,6 +193,9 @@ class StatusClaimTest {
     group.partition(
         group.hosts.subList(0, 1), List.of(group.founder, group.hosts.get(1), group.hosts.get(2)));
     writeReplicatedRow(group, group.founder);
+    // Until it has missed the others' pings, the first host counts on its majority.
+    group.assertWithin(
+        TIMEOUT_MILLIS, () -> group.hosts.get(0).getStatus().connectedPeerCount() < 2);
     group.founder.powerOff();
     TestMachine joiner = group.startJoin(invitation);
     group.assertWithin(TIMEOUT_MILLIS, () -> joiner.getStatus().caughtUp());

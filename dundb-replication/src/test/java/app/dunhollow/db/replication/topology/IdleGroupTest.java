@@ -31,10 +31,8 @@ class IdleGroupTest {
   }
 
   @Test
-  void membersWithEqualLogsSearchOnlyAfterALongOutage() {
-    assertThat(online).allMatch(member -> member.getStatus().connectedPeerCount() == 0);
-
-    group.assertWithin(40_000, () -> online.get(0).getStatus().connectedPeerCount() == 1);
+  void idleMembersFindEachOther() {
+    assertThat(online).allMatch(member -> member.getStatus().connectedPeerCount() == 1);
   }
 
   @Test

@@ -48,17 +48,17 @@ class LargeGroupTest {
   }
 
   @Test
-  void singleReturningMemberReceivesItsBacklogOnlyFromTheFounder() {
+  void singleReturningMemberReceivesItsBacklogOnce() {
     TestMachine returning = members.get(5);
     returning.powerOff();
     group.waitUntilQuiet();
     group.founder.writeRows("row", 10, 100_000);
     group.waitUntilQuiet();
+    long initialBytes = countReceivedBytes(returning);
     returning.start();
-
     group.assertConvergence(5_500, members);
     group.waitUntilQuiet();
-    assertThat(members.stream().mapToLong(returning::getReceivedBytes).sum()).isLessThan(200_000);
+    assertThat(countReceivedBytes(returning) - initialBytes).isLessThan(1_200_000);
   }
 
   @Test
@@ -84,9 +84,9 @@ class LargeGroupTest {
     group.partition(List.of(remote), List.of(group.founder));
     group.waitUntilQuiet();
     remote.writeRow("from the remote member");
-    members.get(0).writeRow("from a member below the founder");
-
-    group.assertConvergence(3_000, members);
+    members.get(0).writeRow("from another member");
+    // The only link, and three hops between neighbors.
+    group.assertConvergence(4 * 900 + 300, members);
   }
 
   @Test
@@ -107,9 +107,15 @@ class LargeGroupTest {
   }
 
   @Test
-  void connectedGroupKeepsOneConnectionPerMember() {
+  void connectedGroupKeepsThreeConnectionsPerMember() {
     group.scheduler.advanceTime(120_000);
 
-    assertThat(members).allMatch(member -> member.transport.getSocketCount() == 1);
+    assertThat(members.stream().mapToInt(member -> member.transport.getSocketCount()).sum())
+        .isLessThanOrEqualTo(3 * MEMBER_COUNT);
+  }
+
+  private long countReceivedBytes(TestMachine receiver) {
+    return receiver.getReceivedBytes(group.founder)
+        + members.stream().mapToLong(receiver::getReceivedBytes).sum();
   }
 }

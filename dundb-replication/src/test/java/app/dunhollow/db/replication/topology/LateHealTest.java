@@ -20,7 +20,6 @@ class LateHealTest {
   private static final long MEASUREMENT_TIMEOUT_MILLIS = 300_000;
 
   @Test
-  @ExpectedToFail("A root dials a sample of 48 absent members per 8 s")
   void twoMembersFindEachOtherAmongManyAbsentOnes() {
     TestGroup group = new TestGroup(0, 50);
     List<TestMachine> members = addRankedMembers(group, 80);
@@ -129,7 +128,6 @@ class LateHealTest {
   }
 
   @Test
-  @ExpectedToFail("Forty writers without hosts need over 10 s on lossy links")
   void fortyWritersWithoutHostsConvergeOnLossyLinks() {
     TestGroup group = new TestGroup(0, 900);
     List<TestMachine> members = addRankedMembers(group, 39);

@@ -46,7 +46,7 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("It takes 37 to 120 s, depending on the random seed")
+  @ExpectedToFail("The first flights of all neighbors overflow the queue, and sessions end")
   void slowDownlinkReceivesABacklogThatManyPeersHold() {
     assertSlowDownlinkConverges(group, 10_000 + 3 * 12_500);
     for (int seed = 1; seed <= 4; seed++) {
@@ -157,7 +157,6 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The root of a tree sends its backlog to every child itself")
   void offlineWritesOfTheFounderCrossASlowUplinkInTime() {
     List<TestMachine> devices = group.addMembers(17);
     devices.add(founder);

@@ -48,7 +48,6 @@ class StalledGroupTest {
   }
 
   @Test
-  @ExpectedToFail("An idle hosted device dials only a sample of the members at its own relay")
   void soleRelayedLinkBetweenMembersOfPartitionedHostsIsFound() {
     assertSoleLinkIsFound(true);
   }

@@ -138,7 +138,14 @@ final class LinkBenchCommand implements Callable<Integer> {
         Tasks.sleep(duration);
         download.measureGoodput();
         Tasks.sleep(duration);
-        return new LinkReport(seed, profile, streams, download.measureGoodput(), packetsPerSecond, lateMillis, failures)
+        return new LinkReport(
+                seed,
+                profile,
+                streams,
+                download.measureGoodput(),
+                packetsPerSecond,
+                lateMillis,
+                failures)
             .publishTo(null);
       }
     }

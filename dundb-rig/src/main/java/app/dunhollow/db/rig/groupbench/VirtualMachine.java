@@ -99,6 +99,8 @@ final class VirtualMachine {
     long frontierBytes =
         message.getState().getSerializedSize()
             - message.getState().getRoute().getSerializedSize()
+            + message.getRangeOffer().getSerializedSize()
+            + message.getRangeRequest().getSerializedSize()
             + message.getBatch().getAssumedList().stream()
                 .mapToLong(tip -> tip.getSerializedSize())
                 .sum();

@@ -160,6 +160,10 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
               describeWrites(message.getBatch().getEntriesList())
                   + describeBatch(message.getBatch());
           case COMMIT_OFFER -> describeWrites(List.of(message.getCommitOffer().getEntry()));
+          case RANGE_OFFER -> formatCount("position", message.getRangeOffer().getPosition());
+          case RANGE_REQUEST ->
+              formatCount("position", message.getRangeRequest().getPosition())
+                  + formatCount("expected", message.getRangeRequest().getExpectedPrefixesCount());
           case REFUSAL -> " " + message.getRefusal().getMessage();
           default -> "";
         };
@@ -175,7 +179,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatFlag("complete", state.getSummary().getComplete())
         + formatFlag("hash", state.getSummary().hasFrontierHash())
         + formatFlag("mismatch", state.getHashMismatch())
-        + formatFlag("limit=" + state.getReceiveLimit(), state.hasReceiveLimit())
+        + formatFlag("pulls", state.getPullsBacklog())
         + formatFlag("restart", state.getSummary().getRestart())
         + formatCount("tips", state.getSummary().getTipsCount())
         + formatCount("unproved", state.getSummary().getUnprovedCount());

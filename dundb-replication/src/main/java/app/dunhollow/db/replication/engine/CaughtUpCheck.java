@@ -4,7 +4,6 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.session.DialTable;
-import app.dunhollow.db.replication.session.StandbyExchange;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -13,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 
 /** Finds the peers outside a device's active sessions that it must hear before it is caught up. */
-final class StandbyCheck {
+final class CaughtUpCheck {
   /** Covers a connection and a handshake at 900 ms of delay. */
   private static final long DIAL_TIMEOUT_MILLIS = 4_000;
 
@@ -23,7 +22,7 @@ final class StandbyCheck {
   private final DialTable dials;
   private long dialDeadlineMillis = Long.MAX_VALUE;
 
-  StandbyCheck(ReplicaState state, EventLoop loop, SyncSessionTable sessions, DialTable dials) {
+  CaughtUpCheck(ReplicaState state, EventLoop loop, SyncSessionTable sessions, DialTable dials) {
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -40,20 +39,6 @@ final class StandbyCheck {
             .anyMatch(
                 session ->
                     !session.isActive() && session.isUsable() && session.hasNamedMissingEntry());
-  }
-
-  /** Returns the latest exchange that every usable standby writer has answered. */
-  long findAnsweredNumber() {
-    long number = Long.MAX_VALUE;
-    for (SyncSession session : sessions) {
-      StandbyExchange standby = session.findStandbyExchange();
-      if (standby != null
-          && session.isUsable()
-          && state.getMembership().isWriter(session.getPeer())) {
-        number = Math.min(number, standby.getAnsweredNumber());
-      }
-    }
-    return number;
   }
 
   /** A host that reaches no majority may lack replicated writes, which another host then holds. */
