@@ -87,9 +87,7 @@ public final class BacklogScheduler {
   }
 
   /**
-   * Returns the value of {@code SessionState.pulls_backlog}. The upstream host, a host's only
-   * session with another, the only other device of a group, and a small group's devices to a host
-   * push everything, once no offer is open.
+   * Returns the value of {@code SessionState.pulls_backlog}, which stays while an offer is open.
    */
   boolean shouldPull(SyncSession session) {
     if (!session.getChannel().hasFeature(Feature.PULLS_BACKLOG)
@@ -100,15 +98,30 @@ public final class BacklogScheduler {
     if (session.getExchange().isPulling() && hasBacklog(session)) {
       return true;
     }
-    if (state.isHost()) {
-      return sessions.isHost(session.getPeer())
-          ? dials.find(session.getPeer()) != null || sessions.isSecondary(session)
-          : state.getMembership().getDevices().size() > MAX_PUSHING_DEVICE_COUNT;
-    }
+    return state.isHost() ? shouldHostPull(session) : shouldDevicePull(session);
+  }
+
+  /** The upstream, and the only other device of a group, push everything. */
+  private boolean shouldDevicePull(SyncSession session) {
     return !session.getPeer().bytes().equals(sessions.getDefaultRoute().getUpstream())
         && (sessions.size() > 1
             || state.getMembership().getDevices().size() > 2
             || !dials.getPeers().isEmpty());
+  }
+
+  /** A host pulls only where a second peer may send the same backlog. */
+  private boolean shouldHostPull(SyncSession session) {
+    if (sessions.isHost(session.getPeer())) {
+      return dials.find(session.getPeer()) != null || sessions.isSecondary(session);
+    }
+    BacklogSource source = sources.get(session);
+    return (session.getSendPolicy().isPeerPulling()
+            && state.getMembership().getDevices().size() > MAX_PUSHING_DEVICE_COUNT)
+        || (source != null
+            && source.hasOffer()
+            && sources.values().stream().findFirst().orElse(source) != source
+            && estimateMissingBytes(source, source.offeredSequences, Map.of())
+                > SMALL_BACKLOG_BYTES);
   }
 
   /**

@@ -105,6 +105,10 @@ public final class SendPolicy {
     peerPulls = pulls && session.getChannel().hasFeature(Feature.PULLS_BACKLOG);
   }
 
+  boolean isPeerPulling() {
+    return peerPulls;
+  }
+
   boolean hasRequest() {
     return !sender.hasSent(Math.max(requestedPosition, grantedPosition));
   }

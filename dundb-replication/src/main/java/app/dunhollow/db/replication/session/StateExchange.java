@@ -111,6 +111,7 @@ public final class StateExchange {
     LogSummary summary = openingState.getSummary();
     applyLimitsAndTime(openingState);
     receiver.inspectSummary(summary);
+    backlogs.recordSummary(session, summary);
     if (summarizer.matchesFrontier(summary)) {
       cursors.recordEqualLog(session.getPeer(), summary.getLogEnd(), /* durable= */ false);
       sendState(summarizer.describeEqualLog(session.getPeer()));

@@ -350,7 +350,9 @@ public final class SyncSession implements ChannelHandler {
             && !peerIsHost
             && SessionHandover.isOrdinaryRoute(getPeerRoute())
             && getRoute().toBuilder().clearUnreachableHosts().build().getSerializedSize() == 0
-            && sendPolicy.isSendingWithoutLimit()
+            && sendPolicy.isSending()
+            && !sendPolicy.isPeerPulling()
+            && !exchange.isPulling()
             && !peerRefusedCommits
             && !filter.hasRefused()
             && !optionalSnapshots.isAwaitingBuild()
