@@ -50,6 +50,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [When a returning host may answer](host-catch-up.md)
 - [The last seconds of a heal](late-heals.md)
 - [Finding the other members without a full mesh](member-search.md)
+- [Neighbors on hash rings, and ranges that the receiver pulls](neighbor-rings.md)
 - [Bytes and time of a reconnect](reconnect-cost.md)
 - [The packages of replication](replication-packages.md)
 - [What the status may claim](status-claims.md)
