@@ -138,11 +138,10 @@ public final class DeviceTopology {
   private void updateRoute(SyncSession session, boolean required, boolean chosen) {
     boolean active = required || !isConnectedByHosts(session);
     boolean needed =
-        sessions.isRedundant(session) && session != upstream
-            ? backlogs.hasRequest(session)
-            : required
-                || chosen
-                || (active && (!session.isCaughtUp() || backlogs.hasBacklog(session)));
+        required || chosen || (active && (!session.isCaughtUp() || backlogs.hasBacklog(session)));
+    if (session != upstream && sessions.isRedundant(session)) {
+      needed = backlogs.hasRequest(session);
+    }
     Route.Builder route =
         sessions.getDefaultRoute().toBuilder()
             .setNeeded(needed)
