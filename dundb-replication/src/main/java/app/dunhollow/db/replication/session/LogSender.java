@@ -39,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * assumption that the peer verifies before it accepts anything later.
  */
 public final class LogSender {
-  private static final int BATCH_BYTES = 32 * 1024;
-
   /** Resending this much takes less time than the round trip after a false assumption. */
   private static final int MAX_FORK_RESEND_BYTES = 256 * 1024;
 
@@ -136,7 +134,7 @@ public final class LogSender {
       position = peerCoverage.extendPrefix(Math.max(position, cursorPosition), log.getEnd());
       if (!summary.getRestart()
           && log.getAncestry().hasSnapshotAfter(position)
-          && estimateBacklogBytes() > BATCH_BYTES) {
+          && estimateBacklogBytes() > EntryBatches.MAX_BYTES) {
         assumeTipsBeforeSnapshots();
         position = peerCoverage.extendPrefix(position, log.getEnd());
       }
@@ -215,7 +213,7 @@ public final class LogSender {
     snapshot.getManifest().getFrontier().forEach(peerCoverage::addEntry);
     List<EntryItem> controls = log.readControlItems();
     controls.removeIf(item -> !peerCoverage.containsItem(item));
-    for (List<ByteString> entries : splitEntries(controls)) {
+    for (List<ByteString> entries : EntryBatches.splitEntries(controls)) {
       channel.sendMessage(
           SyncMessage.newBuilder()
               .setBatch(
@@ -224,21 +222,6 @@ public final class LogSender {
                       .setPosition(announcedPosition)
                       .setMore(true)));
     }
-  }
-
-  /** Splits the entries of {@code items} into lists that each fit one message. */
-  static List<List<ByteString>> splitEntries(List<EntryItem> items) {
-    List<List<ByteString>> parts = new ArrayList<>();
-    int byteCount = BATCH_BYTES;
-    for (EntryItem item : items) {
-      if (byteCount >= BATCH_BYTES) {
-        parts.add(new ArrayList<>());
-        byteCount = 0;
-      }
-      parts.get(parts.size() - 1).add(item.getEntry());
-      byteCount += item.getEntry().size();
-    }
-    return parts;
   }
 
   /** Sends the later {@code entries} in one batch with the entry at {@code entryPosition}. */
@@ -489,7 +472,7 @@ public final class LogSender {
       return sendSubstitute(shortcut);
     }
     Batch.Builder batch = Batch.newBuilder();
-    for (LogItem item : log.readItems(position + 1, BATCH_BYTES)) {
+    for (LogItem item : log.readItems(position + 1, EntryBatches.MAX_BYTES)) {
       if (position == endPosition) {
         break;
       }

@@ -169,7 +169,7 @@ public final class OutgoingHandshake implements ChannelHandler {
             .setFounding(state.getMembership().getFounding().toByteString())
             .build();
     for (List<ByteString> entries :
-        LogSender.splitEntries(
+        EntryBatches.splitEntries(
             new DepartureDelay(state, durability).listControlItemsBeforeDeparture())) {
       channel.sendMessage(
           SyncMessage.newBuilder().setProof(last.toBuilder().addAllEntries(entries).setMore(true)));

@@ -46,7 +46,6 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The first flights of all neighbors overflow the queue, and sessions end")
   void slowDownlinkReceivesABacklogThatManyPeersHold() {
     assertSlowDownlinkConverges(group, 10_000 + 3 * 12_500);
     for (int seed = 1; seed <= 4; seed++) {
@@ -57,7 +56,6 @@ class SlowMemberTest {
   }
 
   @Test
-  @ExpectedToFail("The handshakes and a second source take most of the link")
   void slowDownlinkNeedsOnlyTheTransferTime() {
     assertSlowDownlinkConverges(group, 10_000 + 12_500);
   }
