@@ -227,7 +227,7 @@ public final class BacklogScheduler {
     long missingBytes = estimateMissingBytes(source, source.offeredSequences, Map.of());
     long newBytes = estimateMissingBytes(source, source.offeredSequences, expected);
     boolean skips = missingBytes - newBytes > MIN_SKIPPED_BYTES;
-    if ((skips && (newBytes == 0 || newBytes > MAX_WAITING_BYTES))
+    if ((skips && (newBytes == 0 || newBytes > MAX_WAITING_BYTES || hasUnconfirmedSource()))
         || (missingBytes > 0 && (isAwaitingPush(source) || sessions.isSecondary(source.session)))
         || (source.stalled
             && !loop.pollDeadline(source.offerMillis + DialTable.ANSWER_SPREAD_MILLIS))
@@ -278,6 +278,16 @@ public final class BacklogScheduler {
     return false;
   }
 
+  /** The peer of a new session may not hear the request, and no stream should wait for that. */
+  private boolean hasUnconfirmedSource() {
+    return sources.values().stream()
+        .anyMatch(
+            source ->
+                !source.ranges.isEmpty()
+                    && source.isDelivering()
+                    && !source.session.getChannel().isBidirectional());
+  }
+
   private boolean keepsWaiting(BacklogSource source) {
     source.awaitedTips.removeIf(state.getAncestry()::containsEntry);
     long number =
@@ -291,7 +301,7 @@ public final class BacklogScheduler {
             .allMatch(
                 tip ->
                     sources.values().stream()
-                        .filter(other -> other != source && !other.stalled)
+                        .filter(other -> other != source && other.mayDeliver())
                         .flatMap(other -> other.ranges.stream())
                         .anyMatch(
                             range ->

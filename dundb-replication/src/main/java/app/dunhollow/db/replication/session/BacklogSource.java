@@ -101,11 +101,15 @@ final class BacklogSource {
     }
   }
 
-  /** Returns whether other sessions may rely on the ranges of this one. */
+  /** Returns whether a new request may rely on the ranges of this source. */
   boolean isDelivering() {
+    return mayDeliver() && !session.getChannel().isStalled();
+  }
+
+  /** Returns whether a stream should keep waiting for them, because its restart costs more. */
+  boolean mayDeliver() {
     return !stalled
         && session.isActive()
-        && !session.getChannel().isStalled()
         && (session.getChannel().isBidirectional() || session.isAwaitingConfirmation());
   }
 

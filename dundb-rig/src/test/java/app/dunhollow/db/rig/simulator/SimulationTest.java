@@ -82,7 +82,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("An idle group still sends messages; not diagnosed")
   void idleGroupSendsOnlyHeartbeats() {
     assertThat(runCommand("--first-seed", "9300367", "--seeds", "1")).contains("1 seeds, 0 failed");
   }
@@ -121,6 +120,9 @@ class SimulationTest {
     String[] columns = row.split(",", -1);
     List<String> arguments =
         new ArrayList<>(List.of("--first-seed", columns[0], "--seeds", "1", "--threads", "1"));
+    if (columns.length > 3) {
+      arguments.add("--min-slack=" + columns[3]);
+    }
     for (Feature feature : Feature.values()) {
       if (!columns[1].contains(feature.name())) {
         arguments.add("--without=" + feature);
