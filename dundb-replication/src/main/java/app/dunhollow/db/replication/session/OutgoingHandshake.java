@@ -97,6 +97,11 @@ public final class OutgoingHandshake implements ChannelHandler {
     return priority;
   }
 
+  /** Returns whether a member, which did not know this machine, has been sent the proof. */
+  public boolean isProvingToMember() {
+    return proofSent && state.getMembership().getRole(peer.id()) != null;
+  }
+
   public Channel getChannel() {
     return channel;
   }

@@ -68,9 +68,11 @@ public final class Dialer {
         candidate -> priorities.putIfAbsent(candidate.endpoint(), candidate.priority()));
     for (OutgoingHandshake dial : List.copyOf(dials.getHandshakes())) {
       DialPriority priority = priorities.get(dial.getPeer());
+      // A member that has asked for a proof cannot dial this machine, which may be its only link.
       boolean obsolete =
-          priority == null
-              || (priority == DialPriority.IDLE) != (dial.getPriority() == DialPriority.IDLE);
+          !dial.isProvingToMember()
+              && (priority == null
+                  || (priority == DialPriority.IDLE) != (dial.getPriority() == DialPriority.IDLE));
       // If two machines dial each other, and each ended its dial for the other's, neither would
       // connect.
       if (dial.getChannel().isStalled() || (obsolete && !connected.contains(dial.getPeer().id()))) {
