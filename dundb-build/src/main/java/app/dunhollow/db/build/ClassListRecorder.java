@@ -73,7 +73,11 @@ public final class ClassListRecorder {
       new Thread(() -> endAfterTimeout(founder)).start();
       String invitation = founder.inputReader(UTF_8).readLine();
       Process joiner =
-          startJava("-Xlog:class+load,class+init:classes.log:none", WORKLOAD_CLASS, "joiner", "" + invitation);
+          startJava(
+              "-Xlog:class+load,class+init:classes.log:none",
+              WORKLOAD_CLASS,
+              "joiner",
+              "" + invitation);
       endAfterTimeout(joiner);
       if (joiner.waitFor() != 0) {
         throw new IOException(

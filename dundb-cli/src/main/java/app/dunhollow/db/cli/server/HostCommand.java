@@ -1,6 +1,5 @@
 package app.dunhollow.db.cli.server;
 
-import app.dunhollow.db.server.host.NativeEd25519;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureCache;
@@ -12,6 +11,7 @@ import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;
 import app.dunhollow.db.server.host.LinuxSegmentationOffload;
+import app.dunhollow.db.server.host.NativeEd25519;
 import app.dunhollow.db.server.metrics.MetricsServer;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
@@ -75,7 +75,7 @@ public final class HostCommand extends ServerCommand {
             proxy.getUri(),
             FeatureSet.ALL.withMaxLevel(maxFeatureLevel));
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
-NativeEd25519.installInBackground();
+    NativeEd25519.installInBackground();
     LinuxSegmentationOffload.installInBackground();
     Host host = closeOnStop(new Host(options));
     var unused = host.whenFailed().thenAccept(this::stopWithFailure);
