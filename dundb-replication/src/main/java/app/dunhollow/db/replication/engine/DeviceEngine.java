@@ -102,6 +102,11 @@ final class DeviceEngine extends SyncEngine {
     }
   }
 
+  /** See {@link MemberMaintenance#scheduleEarlyRotation}. */
+  void scheduleEarlyRotation() {
+    maintenance.scheduleEarlyRotation();
+  }
+
   /** See {@link Replica#rotateKey}. */
   void rotateKey() {
     maintenance.rotateKey();

@@ -291,7 +291,9 @@ public final class Replica {
     return loop.changeEngine(
         engine -> {
           LocalCommit appended = engine.getState().appendControl(record);
-          engine.getState().rotateKeyEarly();
+          if (engine instanceof DeviceEngine device) {
+            device.scheduleEarlyRotation();
+          }
           if (engine.getState().getMembership().getRole(getId()) == null) {
             // DepartureDelay needs the peers' present records.
             loop.requestExchange();

@@ -21,6 +21,12 @@ public final class MemberMaintenance {
 
   private static final int MAX_GRANT_DELAY_MILLIS = 5_000;
 
+  /** Up to this many devices, a needless rotation costs less than a few concurrent ones. */
+  private static final int MAX_IMMEDIATE_ROTATION_DEVICE_COUNT = 8;
+
+  /** Outlasts the pause between two removals of a series. See journal/former-members.md. */
+  private static final long ROTATION_DELAY_MILLIS = 100;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final MemberRedemption redemption;
@@ -34,6 +40,7 @@ public final class MemberMaintenance {
 
   private List<Address> invitationRelays = List.of();
   private long grantMillis = Long.MAX_VALUE;
+  private long rotationMillis = Long.MAX_VALUE;
 
   public MemberMaintenance(
       ReplicaState state, EventLoop loop, MemberRedemption redemption, InvitationCloser closer) {
@@ -95,8 +102,25 @@ public final class MemberMaintenance {
     if (started && !localAddresses.equals(state.getMachine().network().getLocalAddresses())) {
       publishAddresses();
     }
+    if (rotationMillis != Long.MAX_VALUE && loop.pollDeadline(rotationMillis)) {
+      rotationMillis = Long.MAX_VALUE;
+      if (state.canSync() && !state.hasSwitchedKey()) {
+        state.rotateKeyEarly();
+      }
+    }
     closer.closeIfDue();
     grantKeysIfDue();
+  }
+
+  /** Follows each record of the app. A larger group waits for the end of a series of removals. */
+  public void scheduleEarlyRotation() {
+    if (rotationMillis == Long.MAX_VALUE
+        && state.getMembership().getDevices().size() <= MAX_IMMEDIATE_ROTATION_DEVICE_COUNT) {
+      state.rotateKeyEarly();
+    } else if (rotationMillis != Long.MAX_VALUE
+        || state.getKeyRing().getEncryptionKeyId() == null) {
+      rotationMillis = loop.getNowMillis() + ROTATION_DELAY_MILLIS;
+    }
   }
 
   public void rotateKey() {

@@ -394,8 +394,8 @@ public final class ReplicaState {
   }
 
   /**
-   * On an admin, replaces an unsafe key at once, so that the writers do not each replace it. A
-   * series of removals without a commit in between causes one such rotation.
+   * On an admin, replaces an unsafe key before a commit needs it, so that the writers do not each
+   * replace it. A series of removals without a commit in between causes one such rotation.
    */
   public void rotateKeyEarly() {
     long commitBytes = log.getCommitBytes();

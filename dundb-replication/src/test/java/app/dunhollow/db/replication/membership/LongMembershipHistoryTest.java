@@ -143,7 +143,7 @@ class LongMembershipHistoryTest {
   @Test
   void joinerReceivesAFormerMemberInAboutHalfOfTheBytes() {
     TestGroup group = new TestGroup(3, 1);
-    for (int cohort = 0; cohort < 6; cohort++) {
+    for (int cohort = 0; cohort < 8; cohort++) {
       List<TestMachine> members = group.addMembers(25);
       members.forEach(TestMachine::powerOff);
       for (TestMachine member : members) {
@@ -156,7 +156,7 @@ class LongMembershipHistoryTest {
     long packedBytes = measureJoinBytes(group, FeatureSet.ALL);
     long plainBytes = measureJoinBytes(group, FeatureSet.ALL.without(Feature.PACKED_ENTRIES));
 
-    assertThat(packedBytes).isLessThan(150 * 500).isLessThan(plainBytes * 55 / 100);
+    assertThat(packedBytes).isLessThan(200 * 450).isLessThan(plainBytes * 55 / 100);
   }
 
   @Test
@@ -177,8 +177,27 @@ class LongMembershipHistoryTest {
           .hasSize(10)
           .allMatch(receipts -> receipts.size() == 3);
       assertThat(graph.revocationReceipts.values().stream().flatMap(List::stream).distinct())
-          .hasSize(10 + 2 * 2);
+          .hasSize(10 + 2);
     }
+  }
+
+  @Test
+  void removalOfAClassroomRotatesTheKeyOnceForThoseWhoRemain() {
+    TestGroup group = new TestGroup(3, 1);
+    List<TestMachine> members = group.addMembers(30);
+    group.founder.writeRow("row");
+
+    for (TestMachine member : members.subList(2, 30)) {
+      group.founder.removeDevice(member);
+      group.scheduler.advanceTime(20);
+    }
+    group.waitUntilQuiet();
+    members.subList(0, 2).forEach(member -> member.writeRow("later" + member.identity.getId()));
+    group.waitUntilQuiet();
+
+    assertThat(group.founder.replica.getMembership().getGraph().rotationsByRecord.values())
+        .map(record -> record.content.getKeys().getKeys(0).getSharesCount())
+        .containsExactly(3);
   }
 
   @Test

@@ -86,18 +86,30 @@ final class DatasetGroup {
     others.forEach(author -> author.client().forgetGroup(groupId));
   }
 
-  /** Lets each of {@code devices} join and write, and then removes it. It leaves no row. */
-  void addFormerMembers(List<EmulatedDevice> devices) {
-    for (EmulatedDevice device : devices) {
-      device.joinAndAwaitWritable(
-          founder.client().createInvitation(groupId), EmulatedDevice.SETUP_TIMEOUT);
-      handOver(device, founder);
-      String memberId = device.client().getStatus(groupId).path("member_id").asText();
-      device.client().forgetGroup(groupId);
-      founder
-          .client()
-          .send("DELETE", "/v1/groups/" + groupId + "/members/" + memberId, null)
-          .requireSuccess();
+  /**
+   * Lets {@code devices} join and write, and then removes them, in cohorts of {@code cohortSize}
+   * that share an invitation. They leave no row.
+   */
+  void addFormerMembers(List<EmulatedDevice> devices, int cohortSize) {
+    for (int start = 0; start < devices.size(); start += cohortSize) {
+      String cohortInvitation = founder.client().createInvitation(groupId);
+      List<String> memberIds = new ArrayList<>();
+      List<EmulatedDevice> cohort =
+          devices.subList(start, Math.min(devices.size(), start + cohortSize));
+      Tasks.runInParallel(
+          cohort,
+          device -> device.joinAndAwaitWritable(cohortInvitation, EmulatedDevice.SETUP_TIMEOUT));
+      for (EmulatedDevice device : cohort) {
+        handOver(device, founder);
+        memberIds.add(device.client().getStatus(groupId).path("member_id").asText());
+        device.client().forgetGroup(groupId);
+      }
+      for (String memberId : memberIds) {
+        founder
+            .client()
+            .send("DELETE", "/v1/groups/" + groupId + "/members/" + memberId, null)
+            .requireSuccess();
+      }
     }
   }
 

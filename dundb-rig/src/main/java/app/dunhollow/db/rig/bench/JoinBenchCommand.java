@@ -45,6 +45,11 @@ final class JoinBenchCommand implements Callable<Integer> {
   int formerMemberCount;
 
   @Option(
+      names = "--cohort-size",
+      description = "Former members that share an invitation, and are removed in a row.")
+  int cohortSize = 1;
+
+  @Option(
       names = "--updates-before-invitation",
       description =
           "Updates before each batch's invitation, which is then redeemed after --invitation-age-ms. The inviter is on the joiners' link.")
@@ -169,6 +174,7 @@ final class JoinBenchCommand implements Callable<Integer> {
   }
 
   private void checkOptions() {
+    requireAtLeast("--cohort-size", cohortSize, 1);
     requireAtLeast("--batch", batchSize, 0);
     requireAtLeast("--start-interval-ms", startIntervalMillis, 0);
     requireAtLeast("--groups", groupCount, 1);

@@ -162,7 +162,7 @@ final class JoinCluster {
     List<EmulatedDevice> authors = new ArrayList<>(otherAuthors);
     authors.add(0, founder);
     DatasetGroup group = new DatasetGroup(authors, dataset, summary, options.loadBatchSize);
-    group.addFormerMembers(formerMembers);
+    group.addFormerMembers(formerMembers, options.cohortSize);
     if (options.donor == Donor.HOSTS) {
       founder.awaitReplicated(group.getGroupId());
     }
