@@ -232,6 +232,7 @@ public final class BacklogScheduler {
         || (source.stalled
             && !loop.pollDeadline(source.offerMillis + DialTable.ANSWER_SPREAD_MILLIS))
         || (source.offersSnapshot
+            && !source.session.isPeerHost()
             && missingBytes > 0
             && sessions.size() > 1
             && !loop.pollDeadline(source.offerMillis + SNAPSHOT_DELAY_MILLIS))) {
@@ -248,7 +249,7 @@ public final class BacklogScheduler {
     for (ChainId chain : range.sequences().keySet()) {
       request.addAllHeldTips(EntryId.toMessages(state.getAncestry().getTips(chain)));
       long sequence = expected.getOrDefault(chain, 0L);
-      if (countMissingEntries(chain, sequence, Map.of()) > 0) {
+      if (countMissingEntries(chain, sequence, Map.of()) > 0 && !mayBeForkedBy(source, chain)) {
         request.addExpectedPrefixes(
             ChainPrefix.newBuilder()
                 .setAuthor(chain.author().bytes())
@@ -286,6 +287,12 @@ public final class BacklogScheduler {
                 !source.ranges.isEmpty()
                     && source.isDelivering()
                     && !source.session.getChannel().isBidirectional());
+  }
+
+  /** Clones of one disk extend their chain with different entries of equal sequences. */
+  private boolean mayBeForkedBy(BacklogSource source, ChainId chain) {
+    return chain.author().equals(source.session.getPeer())
+        && sessions.hasConnectedClones(chain.author());
   }
 
   private boolean keepsWaiting(BacklogSource source) {

@@ -1,6 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.fetch.OfferSender;
@@ -414,18 +413,9 @@ public final class LogSender {
    */
   private boolean mayHaveForked(ChainId chain) {
     return (chain.author().equals(state.getSelf())
-            || hasConnectedClones(chain.author())
+            || sessions.hasConnectedClones(chain.author())
             || (chain.control() && log.getAncestry().getTips(chain).size() > 1))
         && estimateBacklogBytes() <= MAX_FORK_RESEND_BYTES;
-  }
-
-  private boolean hasConnectedClones(MachineId device) {
-    return sessions.stream()
-            .filter(session -> session.getPeer().equals(device))
-            .map(SyncSession::getPeerInstance)
-            .distinct()
-            .count()
-        > 1;
   }
 
   private void recordPeersLostCommits() {

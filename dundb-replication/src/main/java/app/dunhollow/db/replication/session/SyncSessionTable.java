@@ -143,6 +143,15 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
                         && isEligible.test(other));
   }
 
+  boolean hasConnectedClones(MachineId device) {
+    return sessions.stream()
+            .filter(session -> session.getPeer().equals(device))
+            .map(SyncSession::getPeerInstance)
+            .distinct()
+            .count()
+        > 1;
+  }
+
   private boolean isOpenedByGreaterId(SyncSession session) {
     return session.getChannel().isConnected() == (state.getSelf().compareTo(session.getPeer()) > 0);
   }
