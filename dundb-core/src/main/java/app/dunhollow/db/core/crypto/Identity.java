@@ -49,7 +49,7 @@ public final class Identity {
   private static boolean verifyUncached(MachineId signer, ByteString hash, ByteString signature) {
     byte[] key = signer.bytes().toByteArray();
     SignatureVerifier verifier = fastVerifier;
-    return verifier != null && verifier.acceptSignature(signer, hash, signature)
+    return (verifier != null && verifier.acceptSignature(signer, hash, signature))
         ? Ed25519.validatePublicKeyPartial(key, 0)
         : Ed25519.verify(signature.toByteArray(), 0, key, 0, hash.toByteArray(), 0, hash.size());
   }
