@@ -1,0 +1,66 @@
+# Invitations and catch-up on reusable snapshots
+
+## Problem
+
+[Reusable chunks](snapshot-partitions.md) make two snapshots share most of their bytes. Storage, upload and catch-up still treated each
+snapshot as new. The protocol is in [the replication format](../docs/format-replication.md#snapshots).
+
+## Decisions
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Where is a chunk stored? | Once per group, under its hash, while a snapshot or a running build lists it. | Under each snapshot's slot: every invitation would write the whole group to three hosts' disks. |
+| Which key encrypts it? | A random secret per chunk, listed in the header. A key rotation replaces the header only. | A key derived from the content: a former member could confirm a guess about rows written after its removal. |
+| How does a host return to 42a1f311? | 42a1f311 takes a reusable snapshot for an unfinished build, deletes it, and asks a writer for another. | Storing both layouts, which costs the saving. A snapshot that is a log item cannot be deleted, and does keep its slot. |
+| When does an inviter upload? | At once, unasked, if its base has the weight that the host last reported. | Waiting for the host's request: one more round trip in which the app can close. |
+| When does a host start a join? | When it has the manifest. It sends the stored chunks while the new ones arrive. | When the snapshot is complete, which puts the upload before the download. |
+| What does a joiner's second donor push? | 64 KiB; the rest on request. | Nothing: a failover then took more than two round trips. Everything: the link carries chunks twice. |
+| How does a member find the differing chunks? | It encodes its own rows for each chunk whose digest they match, and downloads the others. | Merging a partial snapshot: the log would hold an item that this member can neither verify nor forward. |
+| Log or snapshot? | The sender compares the bytes of the commits that the peer lacks with those of the whole snapshot. | Comparing with the differing chunks, which only the receiver knows. So a backlog just below the snapshot's size still travels as commits. |
+
+## A merge in slices is not atomic
+
+Verifying and merging a snapshot of 600,000 rows held the group's thread for 11 to 25 s. Both now run in slices of 100 ms, or 10 ms after a local
+write, and each slice commits. A query between two slices can see part of the snapshot. [The guarantees](../docs/guarantees.md) say so.
+A snapshot that merges within one slice stays atomic. So does a single large commit, which still blocks writes.
+
+The alternative was to merge into a copy of the file and swap it in. That needs twice the disk, and a replay of the local writes on the copy.
+
+**The slices caused one bug.** A sender that cannot build a snapshot falls back to commits which hold deleted values. It also cannot build one in the middle
+of a merge, so a local write between two slices sent those commits to a later member. The sender now waits for the merge; `ReusableSnapshotTest` has the case.
+The simulator missed it, because no virtual time passes inside a task, so its merges take one slice. The other callers of `canBuildSnapshot` only postpone their work.
+
+## Measurements
+
+The budget omits the inviter's delay and upload. Real processes and warm JVMs, on a machine that other builds overloaded (load 50 to 110 on 24 cores). Times are upper bounds.
+Each invitation follows 10 updates, and is redeemed 1 s after its creation.
+
+```sh
+bin/dundb rig bench join --batch 1 --warmup-joins 5 --settle-s 4 --rows 100000 --load-batch 50 --joiners 10 \
+  --updates-before-invitation 10 --link broadband
+```
+
+| Rows, link, edits | Joins | Join p50 / max (budget), s | Inviter's upload p50 / max, KB | Inviter's CPU p50, ms |
+| --- | --- | --- | --- | --- |
+| 42a1f311: 100,000, `broadband`, recent | 3 | 22.7 / 23.7 (4.11) | 11,647 / 13,650 | 7,670 |
+| 100,000, `broadband`, recent | 10 | 2.95 / 2.98 (4.11) | 83 / 1,512 | 350 |
+| 20,000, `broadband`, recent | 8 | 0.79 / 0.95 (1.14) | 51 to 70 | 240 |
+| 20,000, `mobile`, recent; the inviter stops after 2 s | 8 | 1.56 / 1.80 (2.13) | 53 / 93 | 240 |
+| 20,000, `worst`, recent | 5 | 4.50 / 4.73 (4.54) | 64 / 71 | 300 |
+
+The 1,512 KB belong to the first invitation after the benchmark's bulk load, when the hosts' snapshot was behind. The CPU time is the whole process's, with the 10
+commits and their compilation; the build takes 130 to 190 ms of it.
+
+| Case, one run each | Result |
+| --- | --- |
+| A member returns after 40,000 commits over 5,000 rows | 125 KB in 0.6 s; a joiner gets 128 KB |
+| A member of a 30 MB group lacks one commit that its peer has only in a snapshot | 48 KB in 4.8 s, nearly all of it CPU time |
+| 180 local writes during a catch-up of 600,000 rows | The slowest took 0.2 s |
+
+## Next
+
+1. Give the simulator a feature that ends slices at random.
+2. A member encodes, verifies and merges the chunks that equal its rows. Skipping the last two would make catch-up proportional to the difference.
+3. Cache each table's survey sums in memory, so that a second invitation reads only the changed tables.
+4. A joiner pulls from one donor at a time. A classroom needs it to request different objects from several; the request already names objects.
+5. A joiner's write-ahead log is as large as its file until it is emptied, 10 s after the merge.
