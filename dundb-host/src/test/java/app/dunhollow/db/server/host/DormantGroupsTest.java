@@ -37,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A device with more groups than it keeps open, and three hosts on real sockets. */
 class DormantGroupsTest {
@@ -92,15 +94,18 @@ class DormantGroupsTest {
     }
   }
 
-  @Test
-  void remoteWriteOpensADormantGroupAndReachesItsListener() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remoteWriteOpensADormantGroupAndReachesItsListener(boolean hostFails) throws Exception {
     Group member = joinFirstGroup();
     Group group = device.getGroup(member.getId());
     CountDownLatch changed = new CountDownLatch(1);
     group.watchChanges(event -> changed.countDown());
     waitUntilDormant(group.getId());
     assertThat(group.awaitCaughtUp(TIMEOUT).caughtUp()).isTrue();
-    hosts.remove(0).close();
+    if (hostFails) {
+      hosts.remove(0).close();
+    }
 
     member.execute(INSERT, "remote");
 

@@ -4,7 +4,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.proto.DormantRecord;
-import app.dunhollow.db.replication.proto.WatchedGroup;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,11 +47,9 @@ final class GroupWatch {
     return listener;
   }
 
-  WatchedGroup toMessage() {
-    return WatchedGroup.newBuilder()
-        .setGroupId(groupId.bytes())
-        .setDigest(record.getDigest().substring(0, WatchServer.DIGEST_LENGTH))
-        .build();
+  /** Returns the group's part of {@code WatchRequest.added_groups}. */
+  ByteString encodeForRequest() {
+    return groupId.bytes().concat(record.getDigest().substring(0, WatchServer.DIGEST_LENGTH));
   }
 
   /**

@@ -45,8 +45,10 @@ public final class GroupWatcher {
     public static final Status UNCONFIRMED = new Status(0, false, 0, 0);
   }
 
-  /** Calls within this time share their requests. */
+  /** Calls that follow each other within this time share their requests. */
   static final long BATCH_DELAY_MILLIS = 20;
+
+  private static final long MAX_BATCH_DELAY_MILLIS = 200;
 
   private final Machine machine;
   private final SerialExecutor executor;
@@ -55,6 +57,8 @@ public final class GroupWatcher {
   private final Map<PeerEndpoint, HostWatch> hosts = new LinkedHashMap<>();
   private final AtomicLong exchangeNumber = new AtomicLong();
   private boolean passQueued;
+  private long batchStartMillis = Long.MAX_VALUE;
+  private long sendMillis = Long.MIN_VALUE;
 
   public GroupWatcher(Machine machine) {
     this.machine = machine;
@@ -126,7 +130,11 @@ public final class GroupWatcher {
     executor.execute(
         () -> {
           call.run();
-          loop.runAgainBy(loop.getNowMillis() + BATCH_DELAY_MILLIS);
+          long nowMillis = loop.getNowMillis();
+          batchStartMillis = Math.min(batchStartMillis, nowMillis);
+          sendMillis =
+              Math.min(nowMillis + BATCH_DELAY_MILLIS, batchStartMillis + MAX_BATCH_DELAY_MILLIS);
+          loop.runAgainBy(Math.max(sendMillis, nowMillis + 1));
         });
   }
 
@@ -154,7 +162,10 @@ public final class GroupWatcher {
         endWatch(group.getGroupId());
       }
     }
-    hosts.values().forEach(host -> host.sendRequests(exchangeNumber.get()));
+    if (loop.pollDeadline(sendMillis) || groups.isEmpty()) {
+      batchStartMillis = Long.MAX_VALUE;
+      hosts.values().forEach(host -> host.sendRequests(exchangeNumber.get()));
+    }
     groups.values().forEach(GroupWatch::publishStatus);
     if (groups.isEmpty()) {
       loop.cancelTimer();

@@ -9,7 +9,6 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.proto.WatchReply;
 import app.dunhollow.db.replication.proto.WatchRequest;
-import app.dunhollow.db.replication.proto.WatchedGroup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
@@ -28,7 +27,7 @@ final class HostWatch {
   static final long REPLY_TIMEOUT_MILLIS = 4_000;
 
   /** These fit into the two packets to which the first flight is padded anyway. */
-  private static final int MAX_OPENING_GROUP_COUNT = 42;
+  private static final int MAX_OPENING_GROUP_COUNT = 48;
 
   private static final long INITIAL_REDIAL_MILLIS = 250;
   private static final int MAX_REDIAL_EXPONENT = 8;
@@ -143,15 +142,17 @@ final class HostWatch {
   private ByteString createRequest(
       Queue<GroupWatch> addedGroups, int maxGroupCount, long exchangeNumber) {
     WatchRequest.Builder request = WatchRequest.newBuilder();
+    int groupCount = 0;
     for (Iterator<GroupId> removed = removedGroupIds.iterator();
-        removed.hasNext() && request.getGroupsCount() < maxGroupCount;
-        removed.remove()) {
-      request.addGroups(WatchedGroup.newBuilder().setGroupId(removed.next().bytes()));
+        removed.hasNext() && groupCount < maxGroupCount;
+        groupCount++) {
+      request.addRemovedGroupIds(removed.next().bytes());
+      removed.remove();
     }
-    while (!addedGroups.isEmpty() && request.getGroupsCount() < maxGroupCount) {
+    for (; !addedGroups.isEmpty() && groupCount < maxGroupCount; groupCount++) {
       GroupWatch group = addedGroups.remove();
       requestIndexes.put(group, requestCount);
-      request.addGroups(group.toMessage());
+      request.setAddedGroups(request.getAddedGroups().concat(group.encodeForRequest()));
     }
     if (pendingRequests.isEmpty()) {
       restartReplyTimeout();

@@ -9,7 +9,6 @@ import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.proto.WatchReply;
 import app.dunhollow.db.replication.proto.WatchRequest;
-import app.dunhollow.db.replication.proto.WatchedGroup;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -32,6 +31,8 @@ public final class WatchServer {
 
   /** A request has only this prefix of each digest. */
   static final int DIGEST_LENGTH = 8;
+
+  private static final int ADDED_GROUP_LENGTH = GroupId.LENGTH + DIGEST_LENGTH;
 
   static final int MAX_GROUPS_PER_REQUEST = 128;
 
@@ -110,22 +111,25 @@ public final class WatchServer {
     }
 
     private void answerRequest(WatchRequest request) {
+      ByteString added = request.getAddedGroups();
       // A device that does not read its replies must not make them accumulate.
-      if (request.getGroupsCount() > MAX_GROUPS_PER_REQUEST || !stream.isWritable()) {
+      if (added.size() % ADDED_GROUP_LENGTH != 0
+          || added.size() / ADDED_GROUP_LENGTH + request.getRemovedGroupIdsCount()
+              > MAX_GROUPS_PER_REQUEST
+          || !stream.isWritable()) {
         close();
         return;
       }
+      request.getRemovedGroupIdsList().forEach(id -> removeGroup(new GroupId(id)));
       WatchReply.Builder reply = WatchReply.newBuilder().setAnswersRequest(true);
-      for (WatchedGroup group : request.getGroupsList()) {
-        // The copies do not keep the request's buffer alive.
-        GroupId groupId = new GroupId(Bytes.wrap(group.getGroupId().toByteArray()));
+      for (int offset = 0; offset < added.size(); offset += ADDED_GROUP_LENGTH) {
+        // The copy does not keep the request's buffer alive.
+        ByteString group =
+            Bytes.wrap(added.substring(offset, offset + ADDED_GROUP_LENGTH).toByteArray());
+        GroupId groupId = new GroupId(group.substring(0, GroupId.LENGTH));
         removeGroup(groupId);
-        if (group.getDigest().isEmpty()) {
-          continue;
-        }
-        Bytes.checkLength("Digest", group.getDigest(), DIGEST_LENGTH);
         // The group is added first, so that a write during the comparison is not missed.
-        addGroup(groupId, Bytes.wrap(group.getDigest().toByteArray()));
+        addGroup(groupId, group.substring(GroupId.LENGTH));
         if (digests.size() > MAX_GROUPS_PER_STREAM || hasChanged(groupId)) {
           removeGroup(groupId);
           reply.addChangedGroupIds(groupId.bytes());

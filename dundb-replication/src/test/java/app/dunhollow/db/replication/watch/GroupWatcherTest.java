@@ -16,7 +16,6 @@ import app.dunhollow.db.replication.channel.BufferedListener;
 import app.dunhollow.db.replication.join.EndpointMessages;
 import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.proto.WatchRequest;
-import app.dunhollow.db.replication.proto.WatchedGroup;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
@@ -57,7 +56,12 @@ class GroupWatcherTest {
 
   @Test
   void hundredUnchangedGroupsAreConfirmedInTwentyKilobytes() {
-    List<TestWatch> watches = addWatches(100);
+    List<TestWatch> watches = new ArrayList<>();
+    // A new process reads its records one after another.
+    for (int count = 0; count < 100; count++) {
+      watches.addAll(addWatches(1));
+      scheduler.advanceTime(1);
+    }
 
     scheduler.advanceTime(1_000);
 
@@ -172,17 +176,15 @@ class GroupWatcherTest {
   void shortDigestGetsNoAnswer(int digestLength) {
     TestWatch watch = new TestWatch(false, DAY_MILLIS);
     TestHost host = hosts.get(2);
-    WatchedGroup.Builder group =
-        WatchedGroup.newBuilder()
-            .setGroupId(watch.groupId.bytes())
-            .setDigest(host.digests.get(watch.groupId).substring(0, digestLength));
+    ByteString group =
+        watch.groupId.bytes().concat(host.digests.get(watch.groupId).substring(0, digestLength));
     PeerStream stream =
         machine
             .network()
             .openStream(
                 host.transport.getEndpoint(), () -> WatchServer.HEADER, new BufferedListener());
 
-    stream.sendMessage(WatchRequest.newBuilder().addGroups(group).build().toByteString());
+    stream.sendMessage(WatchRequest.newBuilder().setAddedGroups(group).build().toByteString());
     scheduler.advanceTime(1_000);
 
     assertThat(host.lookupCount).isZero();
