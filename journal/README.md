@@ -8,6 +8,8 @@ decision: the options that were tried, their numbers, and what failed.
 - [Where a classroom's CPU goes](classroom-cpu.md)
 - [A classroom's uplink](classroom-uplink.md)
 - [The first join in a new JVM](cold-start.md)
+- [From the start of a process to the first write](process-start.md)
+- [Dormant groups](dormant-groups.md)
 - [What the correctness fixes cost a join](join-cost-of-fixes.md)
 - [Fetching objects](object-transfer.md)
 - [The one-flight join, and hedging without a delay estimate](one-flight-join.md)

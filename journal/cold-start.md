@@ -1,6 +1,6 @@
 # The first join in a new JVM
 
-`JoinWarmUp` was [later removed](phone-budget.md).
+`JoinWarmUp` was [later removed](phone-budget.md), and [returned with a delay](process-start.md#a-join-after-a-pause).
 
 ## Problem
 

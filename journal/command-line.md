@@ -5,7 +5,7 @@
 A data directory has one holder. Commands on the Java API alone could not run beside a node, which is when
 a user invites someone. Commands on HTTP alone would need a daemon for `create`. Both would be every
 command twice. So a command always speaks HTTP, and serves the API to itself if no node is running. Only
-`import` uses the Java API: an upload has a size limit, and would miss a write-ahead log.
+`join`, [for its start time](process-start.md), and `import` use the Java API: an upload has a size limit, and would miss a write-ahead log.
 
 The node publishes its URL in a file that it keeps locked. Without the lock, the file of a killed node would
 send the token to whichever program has that port now.

@@ -68,7 +68,10 @@ public interface Device extends AutoCloseable {
    */
   Group joinGroup(String invitation);
 
-  /** Returns every group of this device, pending joins included, ordered by id. */
+  /**
+   * Returns every group of this device, pending joins included, ordered by id. After the start, it
+   * waits for those that are still opening.
+   */
   List<Group> getGroups();
 
   /**

@@ -120,8 +120,8 @@ public final class DeviceBuilder {
   }
 
   /**
-   * Locks the data directory, creating it if needed, and resumes its groups. Does not wait for the
-   * network.
+   * Locks the data directory, creating it if needed, and resumes its groups in the background. Does
+   * not wait for them or for the network.
    *
    * @throws app.dunhollow.db.error.InvalidRequestException if an option is invalid, the port or the
    *     directory is in use, or the directory has an unknown format version
