@@ -70,6 +70,7 @@ decision: the options that were tried, their numbers, and what failed.
 ## Membership and security
 
 - [Two releases in one group](feature-levels.md)
+- [What a former member costs](former-members.md)
 - [Keeping deleted values from later members](deleted-values.md)
 - [Deleting a group](group-deletion.md)
 - [Closing invitations that have ended](invitation-closure.md)

@@ -20,8 +20,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Random concurrent histories of every membership operation. */
 class MembershipPropertyTest {
@@ -78,6 +80,12 @@ class MembershipPropertyTest {
           group.hosts.forEach(ControlReplica::reviewRevocations);
           devices.forEach(ControlReplica::reviewRevocations);
         });
+  }
+
+  @Test
+  @ExpectedToFail("A void admin's key grant returns a former member as unconfirmed; not diagnosed")
+  void keyGrantChangesNoMembershipAfterIgnoredResignations() {
+    invariantsHoldWithModifiedAndRestoredMachines(65);
   }
 
   /** Most removals here name writers and readers, and use the compact lists of level 2. */
