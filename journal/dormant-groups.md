@@ -22,7 +22,7 @@ The digest is an XOR of the tips' hashes, so a writer with many forks could craf
 
 ## Measurements
 
-`rig bench groups --link broadband`, four reserved cores of a busy machine, three starts each; median and maximum.
+`rig bench groups --link broadband`, four reserved cores of a busy machine, three starts each; median and maximum. It ran before the last two steps of the next table.
 
 | Groups | First write, s | With one group | All synced, s | Descriptors | Heap, MB | Unchanged sync, KB |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -36,6 +36,7 @@ Those starts had one open group. Twelve open ones were not measured. The bytes o
 | First version | 32.9 |
 | Calls within 20 ms share a request; a dial with two padded packets instead of four; 8 bytes of the digest instead of 16. Measured only together. | 23.9 |
 | The first groups replace that padding; on overloaded cores | 21.8 |
+| 40 bytes per group instead of 46, and each call postpones the request, by up to 200 ms in all; five starts on overloaded cores | 14.3, at most 16.1 |
 
 A stress run had two devices with 60 shared groups, with and without a relay, and four threads that wrote to random groups between restarts. A listener saw each remote write
 within 0.6 s, and both devices ended with every row.
