@@ -24,6 +24,33 @@ needed 13 to 22 s, and 7% of those bytes were useful. The last entry of such a h
 **Why waits cannot form a cycle.** Requests are numbered. A range's skip list names only earlier requests, applies only to the part of the log
 that this request adds, and a batch ends where its range does. A range that skips nothing never waits, so anybody may wait for it.
 
+## Results
+
+`rig bench group` with its defaults: virtual time, 900 ms, 3% loss, uplinks of 5 Mbit/s, 40 devices, 20 commits/s. A time is that of the last device, and
+bytes are a multiple of the minimum. The forest is commit 255a23d8. [rig.md](../docs/rig.md#group-benchmark) has the targets.
+
+| Case | Forest | Rings |
+| --- | --- | --- |
+| All isolated for 20 s | 12.8-14.2 s, once 22 s; 14x | 7.9-9.0 s; 12.8-14.4x |
+| All isolated for 300 s | 34.5-34.8 s; 5.5x | 17.4 s; 2.0x |
+| Halves | 4.6-4.9 s; 5.5-6.6x | **6.4-7.7 s; 7.4-8.3x** |
+| Each commit: bytes | 3.4-3.7x | **8.0-8.7x** |
+| Each commit: median and greatest latency | 2.1 s; 6.3-8.2 s | **2.7 s**; 4.9-5.8 s |
+| Sent in 30 s of load: median and busiest device | 0.5 MB; 16-17 MB | **1.9-2.3 MB**; 2.4-2.8 MB |
+| Each commit with 5 devices: bytes; median latency | 3.9x; 1.8 s | **6.8x**; 0.9 s |
+| Idle with 20 offline, a minute: median and busiest device | 1,440 KB; 6,900 KB | 33 KB; 191 KB |
+| 300 devices with 270 offline, isolated for 20 s | 11.9-13.0 s | 6.2 s |
+
+The rings trade total bytes and one or two hops for the absence of a root. Where the bytes go, in percent:
+
+| Phase | Useful | Duplicates | Repair symbols | Retransmissions | Headers | Other |
+| --- | --- | --- | --- | --- | --- | --- |
+| Load | 11 | 48 | 15 | 5 | 9 | 12 |
+| All isolated for 20 s | 7 | 36 | 18 | 16 | 14 | 9 |
+| All isolated for 300 s | 48 | 11 | 14 | 6 | 10 | 11 |
+
+Seeds differ by over 1 s and 3x, so one seed cannot judge a change: seed 1 moved from 7.5 s to 9.0 s between two versions whose seeds 2 and 3 differed by 0.1 s.
+
 ## What failed
 
 - **A random non-neighbor every few seconds** was the plan for links that the rings do not use. It was not built: with 21 devices it finds a sole link within
@@ -38,3 +65,10 @@ that this request adds, and a batch ends where its range does. A range that skip
   only while the whole backlog is its own, and no peer has confirmed it.
 - **Cancelling a source after 0.6 s of silence** helps a slow author, but thrashes on a slow downlink. The timeout starts at 1.5 s and doubles.
 - **Hosts that always pull** added 1.8 s to each hop of a partial heal (seed 38619: 13 s instead of 8 s), and would have needed the engine for every reconnect.
+
+## Not tried
+
+- **Offering a range that is still expected** could save the 1.8 s of an offer on each hop of a long backlog.
+- **Announcing live entries on some sessions** instead of pushing them would cut the duplicates, at the price of a round trip whenever the pushed copy is lost.
+- **Joiners that serve each other over TCP.** On `school-local`, 60 joins in 10 s took up to 15.7 s on a loaded machine, and the donor sent every snapshot:
+  no joiner had finished before the last one arrived.
