@@ -30,13 +30,16 @@ Only the bold option was built; the others fail by reasoning. [The format](../do
 | Check | Result |
 | --- | --- |
 | `NamedMigrationPropertyTest`: random migrations, writes and sync orders, against one run on SQLite | 700 seeds pass |
-| The simulator's `NAMED_MIGRATIONS` | 71 seeds pass; in 29 a second device ran the migration before it had the first run |
+| The simulator's `NAMED_MIGRATIONS` | 241 seeds pass; in 92 a second device ran the migration before it had the first run |
 | `NamedMigrationRaceTest`: the known races of hand-written migrations | See [the open wrong answers](open-wrong-answers.md) |
 | A node of commit 42a1f311 writes before and after another member's migration, a second one joins, and the first is upgraded and calls it | All show the result of one run, and no conflict |
 | The script that showed the problem, on separate processes with three hosts | Passes in a copy that calls `POST migrations`, and waits for feature level 2 before it stops the second device. The original, with hand-written SQL, still fails. |
 
 One wrong guess: deleting a derived row whenever its source is deleted. The property test found a stale run whose rows arrived after a newer app
 had deleted the source and kept the derived rows. The tombstone now has the hashes of the keys that stay.
+
+Another: restoring a deleted row with its counter's sum as the value. A third device's increment was then lost, and its conflict dismissed. A restore now
+moves each session's total to the new row, and a device dismisses its conflict only if the row shows its values.
 
 ## Cost
 
@@ -57,5 +60,5 @@ into the tables, 23% reading the source rows, and 12% evaluating the statement. 
   Flyway and Liquibase generate, and a named migration's rebuild uses `CopyMigration` too. It can go once a release withdraws those.
 - A reader shows a late row unconverted until a writer has converted it.
 - An older app version does not see a newer one's writes to a converted column.
-- An edit from a third device that arrives after a DELETE was reverted counts as concurrent with that DELETE (untested).
+- If two devices revert one DELETE concurrently, each for its own edit that is older than that DELETE, only one restore's values stay (untested).
 - The check against the previous release is manual.

@@ -2,10 +2,16 @@ package app.dunhollow.db.tables;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -135,6 +141,51 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
 
     assertSyncedRows("SELECT minutes FROM t", "[[30]]");
     assertThat(listConflicts(second)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "total = total + 1 | true  | [[initial, 8]] | 0",
+        "total = total + 1 | false | [[initial, 8]] | 0",
+        "note = 'edited'   | false | [[edited, 7]]  | 0",
+        "note = 'edited'   | true  | [[initial, 7]] | 1"
+      })
+  void revertedDeleteKeepsOrListsTheEditOfAThirdDevice(
+      String assignment,
+      boolean precedesInput,
+      String expectedRows,
+      int expectedConflictCount,
+      @TempDir Path directory) {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, is_old, note, total INTEGER COUNTER DEFAULT 0);"
+            + " INSERT INTO t VALUES (1, 1, 'initial', 5)");
+    first.execute("UPDATE t SET total = total + 2");
+    try (TestDevice third =
+        new TestDevice(directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
+      third.receiveFrom(first);
+      clock.wallMillis += 1000;
+      third.execute("UPDATE t SET " + assignment);
+      if (precedesInput) {
+        // The DELETE's version follows that of its latest input.
+        clock.wallMillis += 1000;
+        second.execute("UPDATE t SET is_old = 2");
+      }
+      clock.wallMillis += 1000;
+      first.execute("UPDATE t SET is_old = 0");
+      second.migrate("2", "DELETE FROM t WHERE is_old");
+      exchangeAndMigrate();
+
+      third.receiveFrom(second);
+      third.receiveFrom(first);
+      third.migrateLateRows();
+      first.receiveFrom(third);
+
+      assertThat(first.query("SELECT note, total FROM t")).isEqualTo(expectedRows);
+      assertThat(third.query("SELECT note, total FROM t")).isEqualTo(expectedRows);
+      assertThat(listConflicts(third)).hasSize(expectedConflictCount);
+    }
   }
 
   private void migrateBoth(String script) {

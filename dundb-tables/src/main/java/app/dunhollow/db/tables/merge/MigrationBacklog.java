@@ -39,13 +39,20 @@ public final class MigrationBacklog {
   /**
    * What a row showed before a migration's DELETE from another device changed it.
    *
-   * @param hasUnseenChange whether the author of that DELETE lacked a change of the row
+   * @param values what the row showed
+   * @param assignedValues the same without increments, and those under their column's id
+   * @param unseenValues those of {@code assignedValues} that the author of that DELETE lacked
    */
   public record DeletedRow(
       ByteString tableId,
       ByteString key,
       Map<String, @Nullable Object> values,
-      boolean hasUnseenChange) {}
+      Map<String, @Nullable Object> assignedValues,
+      Map<String, @Nullable Object> unseenValues) {
+    public boolean hasUnseenChange() {
+      return !unseenValues.isEmpty();
+    }
+  }
 
   private static final String SCAN_PREFIX = TableStore.BACKLOG_PREFIX + "scan:";
   private static final String ROW_PREFIX = TableStore.BACKLOG_PREFIX + "row:";
@@ -128,7 +135,8 @@ public final class MigrationBacklog {
               reader.copyBytes(),
               reader.copyBytes(),
               reader.readValues(),
-              reader.readIndex(2) == 1));
+              reader.readValues(),
+              reader.readValues()));
     }
     return rows;
   }
@@ -253,27 +261,33 @@ public final class MigrationBacklog {
       Set<String> columnIds = before.listColumns();
       Increments.listTotals(before.cells().get(Increments.COLUMN_ID))
           .forEach(total -> columnIds.add(total.columnId()));
-      boolean hasUnseenChange = false;
+      Map<String, @Nullable Object> assignedValues = new HashMap<>();
+      Map<String, @Nullable Object> unseenValues = new HashMap<>();
+      Cell increments = Increments.extractCell(before);
+      if (increments != null) {
+        assignedValues.put(Increments.COLUMN_ID, increments.value());
+      }
       for (String columnId : columnIds) {
         Cell cell = before.findVisibleCell(columnId);
         if (!columnId.startsWith(Names.INTERNAL_PREFIX)
             && (cell != null || Increments.findSum(before, columnId) != null)) {
-          values.put(
-              columnId,
-              Increments.addSum(before, columnId, cell == null ? (Object) 0L : cell.value()));
+          Object assigned = cell == null ? (Object) 0L : cell.value();
+          assignedValues.put(columnId, assigned);
+          values.put(columnId, Increments.addSum(before, columnId, assigned));
         }
-        hasUnseenChange |=
-            cell != null
-                && causality.isStoredValueConcurrent(
-                    cell.version(),
-                    true,
-                    () ->
-                        LostWrites.computeId(
-                            table.getId(), key, columnId, cell.version().author()));
+        if (cell != null
+            && causality.isStoredValueConcurrent(
+                cell.version(),
+                true,
+                () ->
+                    LostWrites.computeId(table.getId(), key, columnId, cell.version().author()))) {
+          unseenValues.put(columnId, cell.value());
+        }
       }
       BinaryWriter writer = createWriter(table.getId(), key);
       writer.writeValues(values);
-      writer.writeNumber(hasUnseenChange ? 1 : 0);
+      writer.writeValues(assignedValues);
+      writer.writeValues(unseenValues);
       String name = DELETE_PREFIX + Bytes.encodeText(table.getId().concat(key));
       if (store.readProperty(name) == null) {
         addProperty(name, writer.takeBytes());

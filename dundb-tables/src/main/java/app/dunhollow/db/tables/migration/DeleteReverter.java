@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
+import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
@@ -24,6 +25,7 @@ import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,6 +111,8 @@ final class DeleteReverter {
       change = restoreReferences(row, state, restoredIds);
     } else {
       Version delete = state.base().version();
+      Map<String, @Nullable Object> values = new HashMap<>(row.assignedValues());
+      values.remove(Increments.COLUMN_ID);
       boolean isSpared =
           !lacksParent
               && (row.hasUnseenChange() || !restoredIds.isEmpty())
@@ -117,13 +121,22 @@ final class DeleteReverter {
           isSpared
               ? new RowState(
                   new Base(
-                      Base.Kind.INSERT_IF_ABSENT,
-                      delete,
-                      createSuccessor(delete),
-                      delete,
-                      row.values()),
+                      Base.Kind.INSERT_IF_ABSENT, delete, createSuccessor(delete), delete, values),
                   Map.of())
               : RowState.EMPTY;
+    }
+    RowState restored = state.merge(change);
+    if (restored.isVisible()
+        && migrations.isDeleteResult(restored.base().version())
+        && row.assignedValues().get(Increments.COLUMN_ID) instanceof ByteString totals) {
+      // The DELETE has removed them, and another device's restore can lack some.
+      Cell cell =
+          Increments.moveTotals(totals, restored, createSuccessor(restored.base().version()));
+      if (cell != null) {
+        Map<String, Cell> cells = new HashMap<>(change.cells());
+        cells.put(Increments.COLUMN_ID, cell);
+        change = new RowState(change.base(), cells);
+      }
     }
     if (!change.isEmpty()) {
       applyUpdates.accept(List.of(new RowUpdate(row.tableId(), row.key(), change, Set.of())));
@@ -205,10 +218,23 @@ final class DeleteReverter {
   private void dismissConflictIfVisible(MigrationBacklog.DeletedRow row) {
     if (row.hasUnseenChange()) {
       RowState state = store.getRows(row.tableId()).readState(row.key());
-      if (state.isVisible() && migrations.isDeleteResult(state.base().version())) {
+      if (state.isVisible()
+          && migrations.isDeleteResult(state.base().version())
+          && showsUnseenValues(row, state)) {
         merger.getConflicts().dismissDeletedValues(row.tableId(), row.key());
       }
     }
+  }
+
+  /** Another device's restore can lack an edit that is older than the DELETE. */
+  private static boolean showsUnseenValues(MigrationBacklog.DeletedRow row, RowState state) {
+    return row.unseenValues().entrySet().stream()
+        .filter(entry -> !entry.getKey().startsWith(Names.INTERNAL_PREFIX))
+        .allMatch(
+            entry -> {
+              Cell cell = state.findVisibleCell(entry.getKey());
+              return cell != null && Objects.equals(cell.value(), entry.getValue());
+            });
   }
 
   private Version createSuccessor(Version version) {

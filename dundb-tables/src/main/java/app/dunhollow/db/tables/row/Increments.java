@@ -245,6 +245,46 @@ public final class Increments {
         .toCell();
   }
 
+  /** Returns the totals that count in the visible row {@code state}; null if there are none. */
+  public static @Nullable Cell extractCell(RowState state) {
+    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
+    if (held == null) {
+      return null;
+    }
+    SortedMap<Slot, Total> totals = new TreeMap<>(held.bySlot());
+    totals
+        .keySet()
+        .removeIf(
+            slot ->
+                slot.sessionId() == ASSIGNED_VALUE_SESSION_ID
+                    && state.cells().containsKey(slot.columnId()));
+    return new Increments(
+            new TreeMap<>(Map.of(state.base().anchor(), new Totals(held.version(), totals))))
+        .toCell();
+  }
+
+  /**
+   * Returns the cell that adds the totals in {@code extracted}, the value of {@link #extractCell},
+   * to the row {@code state} of another anchor; null if that has them all. They keep their
+   * sessions, so that each counts once, however many devices move it.
+   */
+  public static @Nullable Cell moveTotals(ByteString extracted, RowState state, Version version) {
+    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
+    Map<Slot, Total> heldTotals = held == null ? Map.of() : held.bySlot();
+    SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
+    parseValue(extracted).byAnchor.values().forEach(moved -> totals.putAll(moved.bySlot()));
+    totals
+        .entrySet()
+        .removeIf(
+            entry ->
+                heldTotals.containsKey(entry.getKey())
+                    && heldTotals.get(entry.getKey()).count() >= entry.getValue().count());
+    return totals.isEmpty()
+        ? null
+        : new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
+            .toCell();
+  }
+
   /**
    * Returns the union of two cells without the anchors before {@code anchor}; null if it is empty.
    */
@@ -285,14 +325,23 @@ public final class Increments {
     if (cell == null || !(cell.value() instanceof ByteString bytes)) {
       return NONE;
     }
+    Increments increments = parseValue(bytes);
+    for (Totals totals : increments.byAnchor.values()) {
+      if (totals.version().isAfter(cell.version())) {
+        return NONE;
+      }
+    }
+    return increments;
+  }
+
+  private static Increments parseValue(ByteString bytes) {
     SortedMap<Version, Totals> byAnchor = new TreeMap<>();
     try {
       for (BinaryReader reader = new BinaryReader(bytes); reader.hasRemaining(); ) {
         Version anchor = reader.readVersionWithAuthor();
         Totals totals = new Totals(reader.readVersionWithAuthor(), new TreeMap<>(Slot.ORDER));
         MalformedDataException.checkData(
-            totals.version().isAfter(anchor) && !totals.version().isAfter(cell.version()),
-            "versions are out of order");
+            totals.version().isAfter(anchor), "versions are out of order");
         for (int count = reader.readCount(); count > 0; count--) {
           totals
               .bySlot()
