@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitter {
   /**
-   * The minimum time between the starts of two batches. An fsync costs as much CPU time as one or
-   * two signature checks, however little it writes. A commit on an idle host does not wait.
+   * The minimum time between the starts of two batches. An fsync costs as much CPU time as three
+   * signature checks, however little it writes. A commit on an idle host does not wait.
    */
-  static final long BATCH_INTERVAL_MILLIS = 2;
+  static final long BATCH_INTERVAL_MILLIS = 4;
 
   private record PendingCommit(
       HostStorage.Write write, boolean sync, Consumer<@Nullable RuntimeException> callback) {}

@@ -47,6 +47,10 @@ final class GroupStream implements StreamListener {
     channel = newChannel;
   }
 
+  boolean isResponsive() {
+    return confirmed && !stalled;
+  }
+
   /** Returns whether the engine has closed this stream. */
   boolean isChannelClosed() {
     return channel != null && channel.isClosed();
@@ -77,7 +81,10 @@ final class GroupStream implements StreamListener {
           confirmed = true;
           target.onConfirmed();
         },
-        headSession -> confirmed = true);
+        headSession -> {
+          confirmed = true;
+          group.handleLivenessChange();
+        });
   }
 
   @Override
@@ -87,7 +94,10 @@ final class GroupStream implements StreamListener {
           stalled = newStalled;
           target.onStallChanged(newStalled);
         },
-        headSession -> stalled = newStalled);
+        headSession -> {
+          stalled = newStalled;
+          group.handleLivenessChange();
+        });
   }
 
   @Override

@@ -1,6 +1,5 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import com.google.protobuf.ByteString;
@@ -26,7 +25,8 @@ final class HeadMessages {
 
   static boolean isOrdinaryOpening(SyncMessage message) {
     SessionState state = message.getState();
-    return SessionHandover.isOrdinaryRoute(state.getRoute())
+    return state.getRoute().getNeeded()
+        && state.getRoute().getActive()
         && state.getSummary().hasCursor()
         && isEmpty(clearSideFields(message).clearState().clearFeatures())
         && isEmpty(state.toBuilder().clearRoute().clearSummary())

@@ -64,6 +64,7 @@ final class HeadReplica {
 
   private boolean forwardingDue;
   private boolean snapshotDue;
+  private int deviceCount;
 
   HeadReplica(
       Machine machine,
@@ -237,9 +238,13 @@ final class HeadReplica {
       served &= commitBytes < head.record().getBusySnapshotBytes() || !needsSnapshot();
     }
     Route route = sessions.isEmpty() ? Route.getDefaultInstance() : createRoute();
+    Route listingRoute = listsConnectedPeers() ? addConnectedPeers(route) : route;
     for (HeadSession session : sessions) {
       try {
-        served = served && session.trySend(head, route, policy, observer);
+        served =
+            served
+                && session.trySend(
+                    head, session.needsConnectedPeers() ? listingRoute : route, policy, observer);
       } catch (CorruptRecordException e) {
         served = false;
       }
@@ -304,6 +309,20 @@ final class HeadReplica {
     forwarder.discardReports();
   }
 
+  /** Returns whether a device is told which others are connected. */
+  boolean listsConnectedPeers() {
+    return HostTopology.listsConnectedPeers(deviceCount)
+        && sessions.stream().anyMatch(HeadSession::needsConnectedPeers);
+  }
+
+  private Route addConnectedPeers(Route route) {
+    return HostTopology.addConnectedPeers(
+        route,
+        sessions.stream()
+            .filter(session -> session.getStream().isResponsive())
+            .map(HeadSession::getPeer));
+  }
+
   private Route createRoute() {
     Route route = Route.getDefaultInstance();
     for (Endpoint host : listOtherHosts()) {
@@ -352,6 +371,7 @@ final class HeadReplica {
     head = newHead;
     listVersion = newHead.record().getListVersion();
     passedLogEnd = newHead.log().getEnd();
+    deviceCount = newHead.record().getWritersCount() + newHead.record().getReadersCount();
     return newHead;
   }
 

@@ -33,9 +33,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ordinary session of one device, without the engine. Between two events it needs neither the
- * head record nor the log. A method that returns false has changed nothing that the engine would
- * misread, and leaves the event to it. Confined to the group's executor.
+ * The ordinary session of one device, without the engine. A passive one only gets the host's route.
+ * Between two events it needs neither the head record nor the log. A method that returns false has
+ * changed nothing that the engine would misread, and leaves the event to it. Confined to the
+ * group's executor.
  */
 final class HeadSession {
   /** A larger backlog needs the engine's flow control. */
@@ -124,9 +125,14 @@ final class HeadSession {
     return !awaitedBatches.isEmpty();
   }
 
+  boolean needsConnectedPeers() {
+    return route.getNeedsConnectedPeers();
+  }
+
   /** Returns whether the engine would ask this device for a snapshot. */
   boolean canBuildSnapshot() {
     return writer
+        && route.getActive()
         && lastBatch != null
         && !lastBatch.getMore()
         && !lastBatch.getCannotBuildSnapshot();
@@ -142,6 +148,7 @@ final class HeadSession {
   boolean tryHandle(SyncMessage message, @Nullable GroupHead head) {
     Batch batch = message.getBatch();
     if (opening != null
+        || !route.getActive()
         || !HeadMessages.isOrdinaryBatch(message)
         || Long.compareUnsigned(batch.getStoredPosition(), sentPrefix.getPosition()) > 0
         || awaitedBatches.size() == MAX_AWAITED_BATCH_COUNT
@@ -172,6 +179,9 @@ final class HeadSession {
         sendMessage(SyncMessage.newBuilder().setState(createState(policy)));
       }
     }
+    if (!route.getActive()) {
+      return true;
+    }
     Batch.Builder batch = Batch.newBuilder();
     if (head != null) {
       SyncMessage request = opening;
@@ -197,7 +207,7 @@ final class HeadSession {
 
   /** Sends the positions that have waited for another batch. The log must be durable. */
   void sendPositions() {
-    if (positionOwed && opening == null) {
+    if (positionOwed && opening == null && route.getActive()) {
       sendBatch(Batch.newBuilder());
     }
   }

@@ -171,6 +171,13 @@ final class HostedGroup implements ReplicaListener {
   void closeSession(HeadSession session) {
     head.closeSession(session);
     scheduleTimer(QUIET_MILLIS);
+    handleLivenessChange();
+  }
+
+  void handleLivenessChange() {
+    if (head.listsConnectedPeers()) {
+      requestPass();
+    }
   }
 
   /** Commits what the engine has pending, and ends all streams. */

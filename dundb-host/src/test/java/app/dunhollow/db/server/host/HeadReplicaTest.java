@@ -91,22 +91,39 @@ class HeadReplicaTest {
   }
 
   @Test
-  void upstreamNeedsNoEngineWhileAnOwnerIsDownAndThatOwnerCatchesUpAfterward() {
+  void commitNeedsNoEngineWhileAnOwnerIsDownAndThatOwnerCatchesUpAfterward() {
     List<VirtualHost> owners = fleet.listOwners(founder.groupId);
-    double loadCount = owners.get(0).meters.get("dundb.engine.loads").functionCounter().count();
     owners.get(2).kill();
     fleet.scheduler.advanceTime(20_000);
+    double loadCount = countEngineLoads();
 
     founder.writeText("second");
     founder.awaitReplicated();
     fleet.waitUntil(() -> member.texts.contains("second"));
 
     assertThat(founder.replica.getStatus().connectedPeerCount()).isEqualTo(2);
-    assertThat(owners.get(0).meters.get("dundb.engine.loads").functionCounter().count())
-        .isEqualTo(loadCount);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
     owners.get(2).start();
     fleet.awaitSettled(List.of(founder));
     fleet.waitUntil(() -> founder.replica.getStatus().connectedPeerCount() == 1);
+  }
+
+  @Test
+  void idlePassiveSessionTakesOverWhenTheUpstreamFails() {
+    List<VirtualHost> owners = fleet.listOwners(founder.groupId);
+    owners.get(2).kill();
+    fleet.scheduler.advanceTime(20_000);
+    founder.writeText("second");
+    fleet.scheduler.advanceTime(5_000);
+    double loadCount = countEngineLoads();
+    double reconnectCount = countReconnects();
+
+    owners.get(0).kill();
+    member.writeText("third");
+    fleet.waitUntil(() -> founder.texts.contains("third"));
+
+    assertThat(countEngineLoads()).isGreaterThan(loadCount);
+    assertThat(countReconnects()).isEqualTo(reconnectCount);
   }
 
   @Test

@@ -270,6 +270,12 @@ public final class Channel implements StreamListener {
     return !connected && !suspected && !peerBlocked && peerActingId == null && events.isEmpty();
   }
 
+  /** Applies the events that the stream had before it was attached, ahead of the next pass. */
+  public void restoreLiveness(boolean wasConfirmed, boolean wasStalled) {
+    confirmed = wasConfirmed;
+    stalled = wasStalled;
+  }
+
   /** Gives the open stream back to its owner, without notifying the handler. */
   public void detach() {
     closed = true;

@@ -39,21 +39,18 @@ public record SessionHandover(
       long confirmedPosition,
       FeatureSet features,
       long exchangeNumber) {
+    SessionState.Builder state = SessionState.newBuilder().setRoute(route);
+    // A passive session gets a summary when the device activates it.
+    if (route.getActive()) {
+      state.setSummary(
+          LogSummary.newBuilder()
+              .setCursor(sentPrefix)
+              .setLogEnd(LogPosition.newBuilder().setPosition(confirmedPosition)));
+    }
     return SyncMessage.newBuilder()
-        .setState(
-            SessionState.newBuilder()
-                .setRoute(route)
-                .setSummary(
-                    LogSummary.newBuilder()
-                        .setCursor(sentPrefix)
-                        .setLogEnd(LogPosition.newBuilder().setPosition(confirmedPosition))))
+        .setState(state)
         .setFeatures(features.bits())
         .setExchangeNumber(exchangeNumber)
         .build();
-  }
-
-  /** Returns whether a device with {@code route} needs nothing from its host but the log. */
-  public static boolean isOrdinaryRoute(Route route) {
-    return route.getNeeded() && route.getActive() && !route.getNeedsConnectedPeers();
   }
 }

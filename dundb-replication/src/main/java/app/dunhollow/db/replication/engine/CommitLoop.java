@@ -325,7 +325,11 @@ final class CommitLoop {
     Channel channel = Channel.createUnattached(this::queueEvent);
     if (session.answered()) {
       channel.skipNextState();
-      runEvent(() -> getEngine().sessions.setDefaultRoute(session.hostRoute()));
+      runEvent(
+          () ->
+              getEngine()
+                  .sessions
+                  .setDefaultRoute(session.hostRoute().toBuilder().clearConnectedPeers().build()));
     }
     attachStream(
         channel,

@@ -87,12 +87,7 @@ final class HostEngine extends SyncEngine {
     } else if (batch != null) {
       channel.dispatchMessage(SyncMessage.newBuilder().setBatch(batch).build().toByteString());
     }
-    if (handover.confirmed()) {
-      channel.onConfirmed();
-    }
-    if (handover.stalled()) {
-      channel.onStallChanged(true);
-    }
+    channel.restoreLiveness(handover.confirmed(), handover.stalled());
   }
 
   /** See {@link Replica#tryUnload}. The caller closes this engine unless the result is null. */
@@ -102,6 +97,7 @@ final class HostEngine extends SyncEngine {
         || !state.canSync()
         || topology.hasSync()
         || repair.isPending()
+        || state.getReviewer().hasDeferredReceipt()
         || needsEngineForComponents()
         || state.getGate().getLastDetachedNumber() > 0
         || channels.getOpen().size() != sessions.size()) {

@@ -158,6 +158,10 @@ public final class Confirmations {
         || (sentCannotBuild != null && sentCannotBuild != cannotBuildSnapshot());
   }
 
+  boolean hasPendingConfirmation() {
+    return hasUnsentPosition() || !awaitedBatches.isEmpty();
+  }
+
   long getSentStoredPosition() {
     return sentStoredPosition;
   }

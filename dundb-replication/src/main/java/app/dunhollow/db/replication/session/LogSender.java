@@ -261,6 +261,11 @@ public final class LogSender {
     return endAnnounced;
   }
 
+  /** Returns whether a new sender could continue, given a summary of the peer. */
+  boolean isReplaceable() {
+    return !staging && !restarted;
+  }
+
   /** Returns whether the latest batch has announced the present end of the log. */
   boolean hasAnnouncedAll() {
     return endAnnounced && announcedPosition.getPosition() == log.getEnd();

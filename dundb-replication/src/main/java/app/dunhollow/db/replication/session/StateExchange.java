@@ -110,6 +110,10 @@ public final class StateExchange {
   public void answerOpeningState(SessionState openingState) {
     LogSummary summary = openingState.getSummary();
     applyLimitsAndTime(openingState);
+    if (!openingState.hasSummary() && session.getChannel().takeStateSkip()) {
+      // A passive session that a host resumes needs no summary before its activation.
+      return;
+    }
     receiver.inspectSummary(summary);
     backlogs.recordSummary(session, summary);
     if (summarizer.matchesFrontier(summary)) {

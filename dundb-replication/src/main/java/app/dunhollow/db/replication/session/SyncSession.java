@@ -348,11 +348,16 @@ public final class SyncSession implements ChannelHandler {
     boolean ordinary =
         state.getMembership().getRole(peer) != null
             && !peerIsHost
-            && SessionHandover.isOrdinaryRoute(getPeerRoute())
-            && getRoute().toBuilder().clearUnreachableHosts().build().getSerializedSize() == 0
-            && sendPolicy.isSending()
-            && !sendPolicy.isPeerPulling()
-            && !exchange.isPulling()
+            && getPeerRoute().getNeeded()
+            && getRoute().toBuilder()
+                    .clearUnreachableHosts()
+                    .clearConnectedPeers()
+                    .build()
+                    .getSerializedSize()
+                == 0
+            && (isActive()
+                ? sendPolicy.isSending() && !sendPolicy.isPeerPulling() && !exchange.isPulling()
+                : isDormant())
             && !peerRefusedCommits
             && !filter.hasRefused()
             && !optionalSnapshots.isAwaitingBuild()
@@ -360,9 +365,8 @@ public final class SyncSession implements ChannelHandler {
             && loop.pollDeadline(componentHoldMillis);
     boolean quiet =
         channel.canDetach()
-            && isCaughtUp()
+            && (!isActive() || (isCaughtUp() && sender.hasAnnouncedAll()))
             && !isServingJoin()
-            && sender.hasAnnouncedAll()
             && !server.hasAnyTransfer()
             && !snapshotReceiver.hasOptionalDownload();
     if (!ordinary || !quiet) {
@@ -377,10 +381,19 @@ public final class SyncSession implements ChannelHandler {
             confirmations.getSentStoredPosition(),
             channel.getPeerFeatures(),
             channel.getExchanges().getReplies().getPeerNumber()),
-        confirmations.describePeerBatch(receiver.getPeerPrefix()),
+        isCaughtUp() ? confirmations.describePeerBatch(receiver.getPeerPrefix()) : null,
         /* answered= */ true,
         channel.isBidirectional(),
         channel.isStalled());
+  }
+
+  /** Returns whether no transfer or confirmation of this passive session is under way. */
+  private boolean isDormant() {
+    return sender.isReplaceable()
+        && !receiver.isAwaitingRestart()
+        && !snapshotReceiver.hasStagedControls()
+        && !orderedMessages.isWaiting()
+        && !confirmations.hasPendingConfirmation();
   }
 
   /** Sends whatever is due. The log must be durable. */

@@ -47,6 +47,10 @@ public final class RevocationReviewer {
     }
   }
 
+  public boolean hasDeferredReceipt() {
+    return receiptMillis != Long.MAX_VALUE;
+  }
+
   private void appendReceipt() {
     receiptMillis = Long.MAX_VALUE;
     appendUnlessJoining(receipts.createRecord(self));

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Connects a host to the group's other hosts while devices use the group or a sync is requested.
@@ -312,22 +313,31 @@ public final class HostTopology {
     Route route = sessions.createRoute(false, active);
     if (session.isTrusted()
         && session.getPeerRoute().getNeedsConnectedPeers()
-        && state.getMembership().getDevices().size() <= ReachableMembers.MAX_DEVICE_COUNT) {
-      route = route.toBuilder().addAllConnectedPeers(listPeerPrefixes()).build();
+        && listsConnectedPeers(state.getMembership().getDevices().size())) {
+      route = addConnectedPeers(route, listConnectedPeers());
     }
     session.getExchange().setRoute(route);
   }
 
-  private List<Integer> listPeerPrefixes() {
+  /** Returns whether the devices of a group of this size may ask for the connected peers. */
+  public static boolean listsConnectedPeers(int deviceCount) {
+    return deviceCount <= ReachableMembers.MAX_DEVICE_COUNT;
+  }
+
+  public static Route addConnectedPeers(Route route, Stream<MachineId> peers) {
+    return route.toBuilder()
+        .addAllConnectedPeers(
+            peers.map(NeighborRings::getPrefix).distinct().sorted().collect(Collectors.toList()))
+        .build();
+  }
+
+  private Stream<MachineId> listConnectedPeers() {
     return sessions.stream()
         .filter(
             session ->
                 session.isResponsive()
                     || (session.isServingJoin() && !session.getChannel().isSuspected()))
-        .map(session -> NeighborRings.getPrefix(session.getPeer()))
-        .distinct()
-        .sorted()
-        .collect(Collectors.toList());
+        .map(SyncSession::getPeer);
   }
 
   private boolean isUnreachable(MachineId host) {
