@@ -322,7 +322,8 @@ final class HeadSession {
                   .setStoredPosition(log.getEnd())
                   .build());
     }
-    boolean complete = !equal && LogSummaries.needsCompleteAnswer(summary, log);
+    boolean complete =
+        !equal && (!cursor.hasReceived() || LogSummaries.needsCompleteAnswer(summary, log));
     SessionState.Builder state =
         createState(policy)
             .setSummary(

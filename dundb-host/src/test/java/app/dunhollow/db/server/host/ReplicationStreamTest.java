@@ -100,6 +100,18 @@ class ReplicationStreamTest {
   }
 
   @Test
+  void slowOwnerGetsASplitCommitAfterItsAuthorHasLeft() {
+    owners.get(2).setTaskDelayMillis(6_000);
+    founder.writeText("x".repeat(100_000));
+    founder.awaitReplicated();
+    founder.replica.close();
+    fleet.scheduler.advanceTime(1_000);
+    owners.get(2).setTaskDelayMillis(0);
+
+    fleet.awaitSettled(List.of(founder));
+  }
+
+  @Test
   void ownerOfThePreviousReleaseIsSentNoAppend() {
     owners.get(1).kill();
     owners.get(1).features = FeatureSet.NONE;

@@ -160,13 +160,17 @@ public final class HostForwarding {
   /** Returns whether the sessions with {@code otherHosts} have nothing left to do. */
   boolean areSessionsFinished(List<Endpoint> otherHosts) {
     return !needsSessions()
-        && otherHosts.stream()
-            .allMatch(host -> sessions.stream().anyMatch(session -> isFinished(session, host)))
+        && otherHosts.stream().allMatch(this::hasConfirmedLog)
         && sessions.stream()
             .noneMatch(
                 session ->
                     session.getOptionalSnapshots().isOfferingSnapshot()
                         || session.isDownloadingOptionalSnapshot());
+  }
+
+  /** Returns whether {@code host} has sent its log in a session, and confirmed all of this one. */
+  boolean hasConfirmedLog(Endpoint host) {
+    return sessions.stream().anyMatch(session -> isFinished(session, host));
   }
 
   /** Returns the prefix of this log that {@code host} has reported to the forwarder as stored. */

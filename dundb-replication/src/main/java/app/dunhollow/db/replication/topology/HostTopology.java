@@ -57,8 +57,8 @@ public final class HostTopology {
   private final HostForwarding forwarding;
   private boolean syncRequested;
 
-  /** Whether the latest update kept the sync for devices, although the forwarder is available. */
-  private boolean heldByDevices;
+  /** Whether the sync lasts only until {@link #needsSessions} turns false. */
+  private boolean awaitsSessionEnd;
 
   private long syncDeadlineMillis;
 
@@ -121,9 +121,9 @@ public final class HostTopology {
     // A deferred join may await the commits of its inviter.
     loop.markTopologyChangedIf(forwarding.hasChanged() && hasDeferredRequest.getAsBoolean());
     forwarding.recordPass();
-    if (heldByDevices) {
+    if (awaitsSessionEnd) {
       loop.markTopologyChangedIf(
-          !needsSessionsForDevices(policy.listOtherHosts(state.getMembership(), state.getSelf())));
+          !needsSessions(policy.listOtherHosts(state.getMembership(), state.getSelf())));
     }
     sessions.resetDeviceUse();
   }
@@ -208,9 +208,9 @@ public final class HostTopology {
     List<Endpoint> otherHosts = policy.listOtherHosts(state.getMembership(), state.getSelf());
     boolean usedByDevices =
         sessions.stream().anyMatch(session -> session.isTrusted() && !session.isPeerHost())
-            && needsSessionsForDevices(otherHosts);
+            && needsSessions(otherHosts);
     List<Endpoint> targets = forwarding.findTargets();
-    heldByDevices = usedByDevices && targets != null;
+    awaitsSessionEnd = usedByDevices && targets != null;
     boolean inUse = hasDeferredRequest.getAsBoolean() || isVoting.getAsBoolean() || usedByDevices;
     if (inUse) {
       requestSync();
@@ -242,7 +242,12 @@ public final class HostTopology {
           !inUse
               && (targets == null ? otherHosts : targets)
                   .stream()
-                      .allMatch(host -> connected.contains(host.id()) && hasExchangedLogs(host));
+                      .allMatch(
+                          host ->
+                              connected.contains(host.id())
+                                  && (targets == null
+                                      ? hasExchangedLogs(host)
+                                      : forwarding.hasConfirmedLog(host)));
       policy.setSynchronized(state.getGroupId(), inSync);
       if (inSync) {
         // The next write must not wait for the minimum interval between dials.
@@ -251,7 +256,10 @@ public final class HostTopology {
     }
     if (syncRequested && !inUse) {
       syncDeadlineMillis = Math.min(syncDeadlineMillis, loop.getNowMillis() + SYNC_TIMEOUT_MILLIS);
-      syncRequested = !reachableHostsCaughtUp && !loop.pollDeadline(syncDeadlineMillis);
+      // A host that answers its polls must confirm the log; having sent it proves nothing.
+      boolean pending = targets == null ? !reachableHostsCaughtUp : needsSessions(otherHosts);
+      syncRequested = pending && !loop.pollDeadline(syncDeadlineMillis);
+      awaitsSessionEnd = syncRequested && targets != null;
       if (!syncRequested) {
         cursors.setAwaitedPosition(0);
       }
@@ -283,7 +291,7 @@ public final class HostTopology {
    * Without the forwarder, a sync lasts while devices are connected, and a device that announces
    * new entries gets the sessions at once, which saves a round trip.
    */
-  private boolean needsSessionsForDevices(List<Endpoint> otherHosts) {
+  private boolean needsSessions(List<Endpoint> otherHosts) {
     List<Endpoint> targets = forwarding.findTargets();
     if (syncRequested) {
       return targets == null
