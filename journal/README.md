@@ -91,6 +91,10 @@ decision: the options that were tried, their numbers, and what failed.
 - [Repair and rebalancing without a master](fleet-repair.md)
 - [Zones](zones.md)
 - [A host's CPU time over UDP](host-cpu.md)
+- [A host's threads, and its group commit](host-threads.md)
+- [The head record](host-head-record.md)
+- [One replication stream per pair of hosts](host-replication-stream.md)
+- [What each step saved a host, and what is left](host-join-cost.md)
 - [Host storage engine: RocksDB, not SQLite shards](host-storage-engine.md)
 
 ## Testing and measurement

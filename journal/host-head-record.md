@@ -26,11 +26,11 @@ A whitelist of fields decides what is ordinary, so a field that is added later g
 A session changes its owner as two synthetic messages, the opening and the latest batch, which the other side reads with its usual code. Closing the stream instead would have made each join
 reconnect all connected members.
 
-The simulator found three faults, none of which a directed test had shown:
+The simulator found these faults, none of which a directed test had shown:
 
 1. The engine answered the synthetic opening. Two clones of one device then asked for the frontier, which loaded the engine, which answered again, without end. A resumed session now sends no state.
 2. That omitted state still counted as having carried the fleet's time. A joiner gets its first state only later, and then took a wrong host clock for the fleet's.
-3. The head's summary lacked a partial download. Its comparison with the engine found that, and later a record that had been written under other features.
+3. The head's summary lacked a partial download. Its comparison with the engine found that, a record that had been written under other features, and an incomplete list of tips for a device without a cursor.
 
 The head differs from the engine in two ways, to save packets. It confirms a commit once, when a majority has it, instead of twice. And it does not confirm a position that the device's summary shows as confirmed.
 

@@ -21,11 +21,15 @@ whole log afterward, which is the proof that a session gets from equal frontiers
 
 Only the chosen options were built. [host-join-cost.md](host-join-cost.md) has the gain.
 
-## A bug on the way
+## Two bugs on the way
 
 Sessions now end while devices are connected. If both hosts' confirmations arrived in one pass, that pass closed the sessions before it computed the majority, and the
 device was not told until its next write. No write was lost. The first 1,800 simulator seeds missed it, because handing the session to the head record asks for the
 majority again. It then failed 4 of about 700, and is the likely cause of 0.25% unfinished commits in a benchmark without the head record. `confirmationsThatEndTheSessionsStillCount` covers it.
+
+A sync that no device kept open ended once the log was sent, or after 4 s without an answer, as in commit 42a1f311. The fleet benchmark's check of the disks found one group in 2,800 without its third copy, which
+only the next periodic comparison would have repaired. That this rule caused it is inferred: `slowOwnerGetsASplitCommitAfterItsAuthorHasLeft` reproduces the symptom with a slow owner. A sync now lasts until each owner that
+answers its polls has confirmed the log, for at most 10 s after the last device has left.
 
 ## Open
 

@@ -42,7 +42,7 @@ figure from a light load overstates what a full host needs.
 
 | Option | Outcome |
 | --- | --- |
-| Each group pinned to one loop per core, as first designed; [the patch](../prototypes/pinned-loops) | PINNED |
+| Each group pinned to one loop per core, as first designed; [the patch](../prototypes/pinned-loops) | One run, between two of the shared queue: 1,317 µs per commit against 1,060-1,134, 1,138 per reconnect against 919-1,097, and 7,613 per join against 6,032-6,320. Its median commit took 6.7 ms against 9-10. At this load each loop is below the rate at which it polls, and a read that blocks would stop all of its groups. Not chosen. |
 | Running a group on the network thread | Not built. A read that misses the caches would stop the pings of thousands of devices. |
 | Letting a group run on while its commit is in flight | Not built. Every sender would have to tell the durable log from the rest. A group has at most 40 commits a second, so it would gain nothing. |
 | Not suspending a group for a write of cursors only | Not built: such a write could follow the group's erasure, and list it again. So a hung writer also blocks a group that has just saved a cursor. |
