@@ -60,6 +60,9 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   /** Runs at each call of {@link #applyCommit}. */
   public Runnable onApply = () -> {};
 
+  /** Runs before the merge of each chunk of a snapshot. */
+  public Runnable onInstall = () -> {};
+
   public long createdAtMillis = Long.MAX_VALUE;
   public boolean buildsNoSnapshots;
 
@@ -212,6 +215,7 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
       @Override
       public void installChunk(int chunkIndex, ByteString chunk) {
+        onInstall.run();
         addRow(chunk.toStringUtf8());
       }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots at feature level 2, on tables whose every row is a chunk that can be reused. */
 class ReusableSnapshotTest {
@@ -141,6 +144,35 @@ class ReusableSnapshotTest {
     group.assertWithin(10_000, () -> member.disk.getRows().equals(holder.disk.getRows()));
 
     assertThat(member.getReceivedBytes(holder)).isLessThan(6 * ROW_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void memberSendsNoDeletedValueWhileItMergesASnapshotInSlices(boolean pullsBacklog) {
+    group = new TestGroup(0, 50);
+    TestMachine member = group.addMember();
+    member.disk.reusesChunks = true;
+    writeInitialRows();
+    member.powerOff();
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "row7.");
+    TestMachine holder = group.addMember();
+    group.founder.powerOff();
+    if (!pullsBacklog) {
+      member.features = member.features.without(Feature.PULLS_BACKLOG);
+    }
+    member.disk.onInstall =
+        () -> {
+          member.cpuMillis += 101;
+          // A write between two slices makes the member send its log.
+          group.scheduler.execute(() -> member.writeRow("written at " + member.cpuMillis));
+        };
+
+    member.start();
+    group.waitUntilQuiet();
+
+    assertThat(member.disk.getRows()).isEqualTo(holder.disk.getRows());
+    assertThat(holder.disk.receivedRows).noneMatch(row -> row.startsWith("row7."));
+    assertThat(holder.getReceivedBytes(member)).isLessThan(10 * ROW_BYTES);
   }
 
   @Test
