@@ -39,7 +39,8 @@ One wrong guess: deleting a derived row whenever its source is deleted. The prop
 had deleted the source and kept the derived rows. The tombstone now has the hashes of the keys that stay.
 
 Another: restoring a deleted row with its counter's sum as the value. A third device's increment was then lost, and its conflict dismissed. A restore now
-moves each session's total to the new row, and a device dismisses its conflict only if the row shows its values.
+moves each session's total to the new row, and a device dismisses its conflict only if the row shows its values. It also writes the edits
+that the DELETE missed as cells, because only one of two concurrent restores keeps its base.
 
 ## Cost
 
@@ -60,5 +61,6 @@ into the tables, 23% reading the source rows, and 12% evaluating the statement. 
   Flyway and Liquibase generate, and a named migration's rebuild uses `CopyMigration` too. It can go once a release withdraws those.
 - A reader shows a late row unconverted until a writer has converted it.
 - An older app version does not see a newer one's writes to a converted column.
-- If two devices revert one DELETE concurrently, each for its own edit that is older than that DELETE, only one restore's values stay (untested).
+- If two devices revert one DELETE concurrently, for edits of one column that are older than that DELETE, the winner need not be the later edit (untested).
+- The property test has no migration with a DELETE. Two directed tests found a loss each there, so add one first.
 - The check against the previous release is manual.

@@ -188,6 +188,33 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
     }
   }
 
+  @Test
+  void concurrentRevertsOfOneDeleteKeepBothEdits(@TempDir Path directory) {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, a, b, c); INSERT INTO t VALUES (1, 1, 1, 1)");
+    try (TestDevice third =
+        new TestDevice(directory, new Environment(clock, new Random(2), new VirtualScheduler()))) {
+      third.receiveFrom(first);
+      first.execute("UPDATE t SET a = 0");
+      third.execute("UPDATE t SET b = 0");
+      clock.wallMillis += 1000;
+      second.execute("UPDATE t SET c = 2");
+      second.migrate("2", "DELETE FROM t WHERE a AND b AND c");
+      for (TestDevice device : List.of(first, third)) {
+        device.receiveFrom(second);
+        device.migrateLateRows();
+      }
+
+      first.receiveFrom(third);
+      third.receiveFrom(first);
+      first.migrateLateRows();
+      third.migrateLateRows();
+
+      assertThat(first.query("SELECT a, b, c FROM t")).isEqualTo("[[0, 0, 2]]");
+      assertThat(third.query("SELECT a, b, c FROM t")).isEqualTo("[[0, 0, 2]]");
+    }
+  }
+
   private void migrateBoth(String script) {
     for (TestDevice device : List.of(first, second)) {
       clock.wallMillis += 1000;

@@ -113,6 +113,16 @@ final class DeleteReverter {
       Version delete = state.base().version();
       Map<String, @Nullable Object> values = new HashMap<>(row.assignedValues());
       values.remove(Increments.COLUMN_ID);
+      // Only one of several concurrent restores keeps its base, but all keep their cells.
+      Map<String, Cell> edits = new HashMap<>();
+      row.unseenValues()
+          .forEach(
+              (storedId, value) -> {
+                if (!storedId.startsWith(Names.INTERNAL_PREFIX)
+                    && !state.cells().containsKey(storedId)) {
+                  edits.put(storedId, new Cell(createSuccessor(createSuccessor(delete)), value));
+                }
+              });
       boolean isSpared =
           !lacksParent
               && (row.hasUnseenChange() || !restoredIds.isEmpty())
@@ -122,7 +132,7 @@ final class DeleteReverter {
               ? new RowState(
                   new Base(
                       Base.Kind.INSERT_IF_ABSENT, delete, createSuccessor(delete), delete, values),
-                  Map.of())
+                  edits)
               : RowState.EMPTY;
     }
     RowState restored = state.merge(change);
