@@ -170,7 +170,12 @@ public final class ReliableSender {
     if (path.isReliable()) {
       return !path.hasWindow() || pacer.canSend(nowMicros);
     }
-    long sendMicros = transfer == null ? nowMicros : transfer.getSendMicros(nowMicros);
+    if (transfer == null && bottlenecks.hasMeasuredQueue(path.getChannel().getRemoteHost())) {
+      // Retransmissions and repair symbols would overload such a link too.
+      transfer = bottlenecks.addTransfer(path.getChannel().getRemoteHost());
+    }
+    long sendMicros =
+        transfer == null ? nowMicros : transfer.getSendMicros(lastDataMicros, nowMicros);
     queueEndMicros = sendMicros > nowMicros ? sendMicros : Long.MIN_VALUE;
     return sendMicros <= nowMicros
         && congestion.canSend(
@@ -191,7 +196,7 @@ public final class ReliableSender {
     }
     lastDataMicros = nowMicros;
     boolean more = source.hasSegment();
-    if (!more) {
+    if (!more && !segments.hasLostSegment()) {
       endTransfer();
     } else if (transfer == null) {
       transfer = bottlenecks.addTransfer(path.getChannel().getRemoteHost());
@@ -223,6 +228,8 @@ public final class ReliableSender {
       congestion.recordSent(packet, byteCount);
       if (transfer != null) {
         transfer.recordSent(byteCount, nowMicros);
+      } else {
+        bottlenecks.recordSent(path.getChannel().getRemoteHost(), byteCount, nowMicros);
       }
     } else if (path.hasWindow() && packet.getSegmentsCount() > 0) {
       pacer.recordSent(byteCount, !path.awaitsParallelPaths(), nowMicros);
@@ -255,8 +262,8 @@ public final class ReliableSender {
       blackHoles.recordAcknowledged(packet);
       if (isRateSample(packet)) {
         congestion.recordAcknowledged(packet, acknowledgedBytes, nowMicros);
-        bottlenecks.recordOutcome(packet, false, nowMicros);
       }
+      bottlenecks.recordOutcome(packet, false, nowMicros);
       if (isRateSample(packet) || isLossSample(packet)) {
         repairPolicy.recordPacket(false);
       }
@@ -267,6 +274,9 @@ public final class ReliableSender {
     }
     detectLosses(false, nowMicros);
     losses.restartWait(nowMicros);
+    if (!hasPayload()) {
+      endTransfer();
+    }
     return true;
   }
 
@@ -373,6 +383,11 @@ public final class ReliableSender {
       } else if (isLossSample(packet) && outages.recordLost(packet) < MIN_OUTAGE_LOSS_COUNT) {
         repairPolicy.recordPacket(true);
       }
+      // A later detection follows an outage, whose losses say nothing about the rate.
+      if (nowMicros - packet.sentMicros() < 3 * rtt.getTimeoutMicros()
+          && packet.path().isActive()) {
+        bottlenecks.recordOutcome(packet, true, nowMicros);
+      }
       blackHoles.recordLost(packet, nowMicros);
     }
   }
@@ -381,7 +396,7 @@ public final class ReliableSender {
     int outageLossCount = outages.recordLost(packet);
     if (outageLossCount < MIN_OUTAGE_LOSS_COUNT) {
       congestion.recordLost(packet, nowMicros);
-      bottlenecks.recordOutcome(packet, true, nowMicros);
+
       repairPolicy.recordPacket(!congestion.hasHeavyLoss());
     } else if (outageLossCount == MIN_OUTAGE_LOSS_COUNT) {
       congestion.recordOutage();

@@ -214,6 +214,10 @@ final class SegmentSender {
     code = codeStart < end ? null : code;
   }
 
+  boolean hasLostSegment() {
+    return !lostNumbers.isEmpty();
+  }
+
   boolean hasNewSegment() {
     return nextNumber - deliveredEnd < SegmentReceiver.WINDOW_SEGMENTS && source.hasSegment();
   }

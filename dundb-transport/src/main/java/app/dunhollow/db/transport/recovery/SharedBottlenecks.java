@@ -43,6 +43,9 @@ public final class SharedBottlenecks {
    * pathBytesPerSecond}. An uplink that has carried more than that was not the train's bottleneck.
    */
   double computeRateDivisor(Object remoteHost, double pathBytesPerSecond) {
+    if (hasMeasuredQueue(remoteHost)) {
+      return 1;
+    }
     int shareCount = countUplinkShares();
     double divisor =
         shareCount * pathBytesPerSecond / Math.max(1, uplinkMeter.getPeakBytesPerSecond());
@@ -102,17 +105,36 @@ public final class SharedBottlenecks {
         transfer.getRemoteHost(), (host, queue) -> queue.getTransferCount() == 0 ? null : queue);
   }
 
-  void recordOutcome(SentPacket packet, boolean lost, long nowMicros) {
-    AddressQueue queue = fastUplink ? queues.get(packet.path().getChannel().getRemoteHost()) : null;
+  /** Counts a datagram of a session that has no transfer, against those of the others. */
+  void recordSent(Object remoteHost, int byteCount, long nowMicros) {
+    AddressQueue queue = queues.get(remoteHost);
     if (queue != null) {
-      queue.recordOutcome(packet.byteCount(), lost, nowMicros);
+      queue.chargeBytes(byteCount, nowMicros);
+    }
+  }
+
+  void recordOutcome(SentPacket packet, boolean lost, long nowMicros) {
+    AddressQueue queue = queues.get(packet.path().getChannel().getRemoteHost());
+    if (queue != null
+        && !packet.path().isReliable()
+        && (packet.repair() || packet.segmentCount() > 0)) {
+      queue.recordOutcome(packet.sentMicros(), lost, nowMicros);
     }
   }
 
   /** Returns whether each further byte to {@code remoteHost} delays many other transfers. */
   boolean isBacklogged(Object remoteHost) {
     AddressQueue queue = queues.get(remoteHost);
-    return queue != null && queue.getQueueLength() > MIN_BACKLOGGED_COUNT;
+    return queue != null
+        && (queue.getQueueLength() > MIN_BACKLOGGED_COUNT
+            || (queue.isMeasured()
+                && queue.getTransferCount() >= AddressQueue.MIN_CONTROLLED_COUNT));
+  }
+
+  /** Returns whether loss has shown the rate toward {@code remoteHost}, which its queue divides. */
+  boolean hasMeasuredQueue(Object remoteHost) {
+    AddressQueue queue = queues.get(remoteHost);
+    return queue != null && queue.isMeasured();
   }
 
   boolean isShared(Object remoteHost) {

@@ -13,15 +13,17 @@ class AddressQueueTest {
     AddressQueue queue = new AddressQueue("school");
     AddressQueue.Transfer first = queue.addTransfer();
     AddressQueue.Transfer second = queue.addTransfer();
-    assertThat(first.getSendMicros(startMicros)).isEqualTo(startMicros);
+    assertThat(first.getSendMicros(startMicros, startMicros)).isEqualTo(startMicros);
     first.recordSent(100_000, startMicros);
     second.recordSent(100_000, startMicros);
 
     for (int index = 0; index < 50; index++) {
-      assertThat(first.getSendMicros(startMicros)).isEqualTo(startMicros);
-      assertThat(second.getSendMicros(startMicros + 1_000)).isGreaterThan(startMicros + 1_000);
+      assertThat(first.getSendMicros(startMicros, startMicros)).isEqualTo(startMicros);
+      assertThat(second.getSendMicros(startMicros, startMicros + 1_000))
+          .isGreaterThan(startMicros + 1_000);
     }
 
-    assertThat(second.getSendMicros(startMicros + 10_000)).isEqualTo(startMicros + 10_000);
+    assertThat(second.getSendMicros(startMicros, startMicros + 10_000))
+        .isEqualTo(startMicros + 10_000);
   }
 }

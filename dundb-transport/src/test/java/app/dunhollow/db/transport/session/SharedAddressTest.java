@@ -4,14 +4,48 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.transport.virtual.Bottleneck;
+import app.dunhollow.db.transport.virtual.VirtualLink;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SharedAddressTest {
   private static final int TRANSFER_BYTES = 500_000;
 
   /** 40 transfers fill the link for 1.1 s, and with equal shares none would end before 1 s. */
+  @ParameterizedTest
+  @CsvSource({"true, 20, 40, 1000000", "false, 3, 30, 300000"})
+  void slowSharedLinkIsFilledButNotOverloaded(boolean fromHost, int megabits, int count, int size) {
+    SessionFixture fixture = new SessionFixture(1);
+    if (fromHost) {
+      fixture.server.network.followPeerModes();
+    }
+    fixture.serve(Bytes.wrap(new byte[size]));
+    fixture.server.transport.getUplink().setBytesPerSecond(megabits * 125_000L);
+    fixture.server.transport.getUplink().setQueueMillis(100);
+    List<RecordedStream> streams = new ArrayList<>();
+    List<VirtualLink> links = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      TestPeer peer = fixture.addPeer();
+      peer.transport.setPublicHost("school or relay");
+      fixture.virtualNetwork.setDelayMillis(
+          peer.transport, fixture.server.transport, 50 + fixture.random.nextInt(850));
+      links.add(fixture.getLink(fixture.server, peer));
+      streams.add(fixture.request(peer));
+      fixture.scheduler.advanceTime(fromHost ? 20 : 100);
+    }
+
+    long floorMillis = (long) count * size / (megabits * 125L);
+    fixture.waitUntil(
+        () -> streams.stream().allMatch(stream -> stream.receivedBytes == size),
+        floorMillis + 7_000);
+
+    assertThat(links.stream().mapToLong(VirtualLink::getByteCount).sum())
+        .isLessThan(7L * count * size / 4);
+  }
+
   @Test
   void transfersToOneAddressEndInTurn() {
     SessionFixture fixture = new SessionFixture(1);
