@@ -125,6 +125,13 @@ public final class Host implements MeterBinder, AutoCloseable {
         .description(
             "Unix time at which the data directory was last found empty, restored or damaged")
         .register(registry);
+    Gauge.builder("dundb.unsent.bytes", transport::countUnsentBytes)
+        .description("Messages and TCP packets that wait to be sent")
+        .register(registry);
+    Gauge.builder(
+            "dundb.handshake.delay.seconds", () -> transport.getHandshakeDelayMillis() / 1_000.0)
+        .description("How long the oldest queued handshake has waited")
+        .register(registry);
     Gauge.builder("dundb.connections", transport.getNetwork()::countSessions)
         .description("Open sessions")
         .register(registry);
