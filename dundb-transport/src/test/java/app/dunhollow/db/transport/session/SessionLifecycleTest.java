@@ -16,6 +16,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a session survives, what ends it, and that it leaves nothing behind. */
 class SessionLifecycleTest extends SlowLinkFixture {
+  @Test
+  void backlogOfAnEndedSessionDoesNotKeepItsPeerAlive() {
+    virtualNetwork.blockDatagrams();
+    RecordedStream opened = connectClient();
+    getLink(server, client).getBottleneck().setBytesPerSecond(2_000);
+    getAccepted().stream.sendMessage(generateBytes(60_000));
+    scheduler.advanceTime(100);
+
+    server.network.close();
+
+    waitUntil(() -> opened.suspected || opened.isClosed(), 8_000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void requestAfterAChangeOfAddressIsAnsweredInTwoRoundTrips(boolean reported) {
