@@ -30,6 +30,9 @@ final class SegmentSender {
   /** From this size on, the symbols add little to a block, and need no budget. */
   private static final int MIN_LARGE_BLOCK_BYTES = 24_000;
 
+  /** One symbol for this many segments restores most losses of a steady flow, for few bytes. */
+  private static final int SPARSE_BLOCK_SEGMENTS = 12;
+
   private static final long BUDGET_RETRY_MICROS = 200_000;
 
   /** The headers of a packet with a symbol, from IP on. */
@@ -100,7 +103,8 @@ final class SegmentSender {
 
   /**
    * {@code tryCharge} gets the size of a small block's repair symbols. If it refuses, the block
-   * stays open, and later segments share its symbols.
+   * stays open, and later segments share its symbols; at {@link #SPARSE_BLOCK_SEGMENTS} it gets
+   * one.
    */
   void closeDueBlock(LongPredicate tryCharge, long nowMicros) {
     IntSummaryStatistics sizes =
@@ -111,7 +115,9 @@ final class SegmentSender {
     if (repairCount == 0
         || sizes.getSum() >= MIN_LARGE_BLOCK_BYTES
         || tryCharge.test(repairCount * (sizes.getMax() + SYMBOL_OVERHEAD_BYTES))) {
-      closeBlock();
+      closeBlock(ErasureCode.MAX_REPAIR_COUNT);
+    } else if (sizes.getCount() >= SPARSE_BLOCK_SEGMENTS) {
+      closeBlock(1);
     } else {
       blockDueMicros = nowMicros + BUDGET_RETRY_MICROS;
     }
@@ -151,7 +157,7 @@ final class SegmentSender {
       packet.addSegments(bytes);
     } while (packet.getSegmentsCount() < maxSegmentCount && hasNewSegment() && !isBlockFull());
     if (isBlockFull()) {
-      closeBlock();
+      closeBlock(ErasureCode.MAX_REPAIR_COUNT);
     } else if (!hasNewSegment()
         && countRepairs.apply((int) (nextNumber - openBlockStart)).immediate() > 0) {
       blockDueMicros = nowMicros + BLOCK_DELAY_MICROS;
@@ -230,7 +236,7 @@ final class SegmentSender {
     return nextNumber - openBlockStart == ErasureCode.MAX_BLOCK_SEGMENTS;
   }
 
-  private void closeBlock() {
+  private void closeBlock(int maxRepairCount) {
     Block block = new Block(openBlockStart);
     int unacknowledgedCount = 0;
     for (SentSegment segment : segments.tailMap(openBlockStart).values()) {
@@ -240,8 +246,9 @@ final class SegmentSender {
     RepairPolicy.Counts counts = countRepairs.apply(unacknowledgedCount);
     if (counts.total() > 0) {
       blocksByStart.put(block.start, block);
-      startRepairs(block, counts.immediate());
-      deferRepairs(block, counts.total() - counts.immediate());
+      int immediateCount = Math.min(counts.immediate(), maxRepairCount);
+      startRepairs(block, immediateCount);
+      deferRepairs(block, Math.min(counts.total(), maxRepairCount) - immediateCount);
     }
     openBlockStart = nextNumber;
     blockDueMicros = Long.MAX_VALUE;

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 class RepetitionCostTest extends SessionFixture {
   private static final ByteString MESSAGE = Bytes.wrap(new byte[420]);
 
+  private final List<RecordedStream> receivers = new ArrayList<>();
+
   RepetitionCostTest() {
     super(1);
     virtualNetwork.setDefaultDelayMillis(900);
@@ -24,6 +26,21 @@ class RepetitionCostTest extends SessionFixture {
     List<VirtualLink> links = connectPeers(6, 0.03);
 
     assertThat(measureOverhead(links, 200, 600)).isLessThan(1.4);
+  }
+
+  @Test
+  void fastFanOutRestoresMostLossesBeforeTheirRetransmission() {
+    List<VirtualLink> links = connectPeers(6, 0.03);
+    measureOverhead(links, 50, 400);
+    long backlogCount = 0;
+
+    for (int index = 1; index <= 1_000; index++) {
+      measureOverhead(links, 50, 1);
+      backlogCount += 400 + index - receivers.get(index % 6).messages.size();
+    }
+
+    // The mean delay by Little's law. Retransmissions alone give 1,420 ms.
+    assertThat(backlogCount / 1_000.0 * 50).isLessThan(1_250);
   }
 
   @Test
@@ -69,7 +86,7 @@ class RepetitionCostTest extends SessionFixture {
       TestPeer peer = addPeer();
       links.add(getLink(server, peer));
       links.get(index).setImpairments(new Impairments(lossRate, 1, 0, 0));
-      peer.open(server);
+      receivers.add(peer.open(server));
     }
     scheduler.advanceTime(10_000);
     return links;
