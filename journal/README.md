@@ -28,6 +28,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 - [Multiplexing, redialing and failure detection](link-multiplexer.md)
 - [Choice of the transport](transport-choice.md)
+- [Own event loops, and the transport's cost on a host](transport-event-loop.md)
 - [Live commits on a root's uplink](transport-fan-out.md)
 - [Heals and reconnects on the UDP transport](transport-heals.md)
 - [What an idle or cut-off device sends](transport-idle-cost.md)

@@ -68,3 +68,35 @@ A joiner costs 1.7 s of CPU with the fan-out of the others' writes, so 32 cores 
 Of 8 simultaneous joins of 100,000 rows, one took 31.6 s and the others at most 5.7 s. That equals the deadline for local sources,
 which was derived from the snapshot's size, plus one transfer; the run had no trace. The deadline now follows the bytes that have arrived,
 and a peer that only serves to probe the network is no longer a source.
+
+## Slower links, and a phone's uplink
+
+The bucket's floor of 30 Mbit/s and its use on hosts only left slower links to the sessions' own congestion control, which cannot see the others.
+`LossHistory` now files each packet's fate under the time at which it left. The sent rate times the delivered fraction is then the link's capacity, whatever the round
+trips. Once loss has shown that, the bucket also paces first flights and retransmissions, and blocks get no repair symbols.
+
+The transport alone in virtual time, over UDP with delays of 50-900 ms and 1% loss: p50 / p99 in seconds, and the sent bytes over the size, for the first of two seeds.
+The floor is the time of all bytes on the link.
+
+| Joins | Link, Mbit/s | Floor | Before | After |
+| --- | --- | --- | --- | --- |
+| 300 of 1.37 MB in 1 s | 150 | 21.9 | 17.1 / 30.5, 1.39 | 16.3 / 27.0, 1.11 |
+| 100 of 1.37 MB in 1 s | 150 | 7.3 | 6.8 / 10.3, 1.16 | 6.8 / **11.8**, 1.12 |
+| The same | 50 | 21.9 | 18.2 / 27.7, 1.54 | 15.9 / 26.8, 1.18 |
+| 100 of 400 KB in 1 s | 20 | 16.0 | 19.6 / 34.7, 2.76 | 16.2 / 20.9, 1.44 |
+| 60 of 150 KB in 12 s, from a phone | 3 | 24.0, less the 12 | 24.0 / 34.4, 3.37 | 14.6 / 21.4, 1.25 |
+| 8 of 1.37 MB from a phone, 22% loss | 20 | 4.4 | 10.8 / 50.3, 1.44 | 8.7 / 14.7, 1.41 |
+| The same from a host | 150 | 0.6 | 3.2 / 5.6, 1.46 | 4.8 / **7.4**, 1.45 |
+
+| Tried | Result |
+| --- | --- |
+| Each estimate replaces the rate | Competing traffic lost 87% for a moment, and the rate fell to 0.8 of 20 Mbit/s. A step is now at most 30%, and the floor 40% of the best estimate. |
+| Counting losses by timeout | A cut of some paths would throttle the others, so only promptly overtaken packets count. |
+| A first decrease at 6% of loss | Not used: 3% of random loss reaches that in one sample of thirty, while the senders are far below the capacity. It takes 20%. |
+| A fifth of the rate for the waiting transfers' packets | 1.13 B against 1.10 B with a tenth, and a later median |
+
+**Open:** with under 25 kbit/s per session, as for 200 joins on 5 Mbit/s, first flights are lost whole and sessions move to TCP, which the bucket does not pace.
+That takes twice the floor, and 100 joins on 1 Mbit/s do not finish in 200 s. The donor must admit fewer there. Virtual TCP has no congestion control, which overstates this.
+
+The same overload made `BlackHoleDetector` end 2 to 12 of those 200 sessions. It now ignores losses under a queue, each lost small packet counts against it, and a padded ping
+lifts its limit. That left at most one ended session.

@@ -63,3 +63,16 @@ One lost datagram let TCP win a registration's race, and the next attempt at UDP
 `satellite`, whose joins then took up to 7.9 s instead of 2.1. A registration now tries UDP again at once, at doubling intervals, and a session
 pings its open cheaper channels when its race ends. A registration whose UDP leg worked and then failed within 120 s
 still waits: behind a firewall that passes the start of each flow, every upgrade would cost an outage.
+
+## Dials to absent members
+
+An idle device of 40, with 20 offline, in KB a minute: `rig bench group --phases idle --offline 20 --settle-s 120`, one seed.
+
+| Dials | Median | Maximum | Share of dials |
+| --- | --- | --- | --- |
+| A first flight to each relay every 3 s | 58 | 188 | 79% |
+| **Relays in turn, no TCP where UDP works, and a presence probe** | 21 | 26 | 26% |
+
+The presence probe is a packet of an unknown session, which every release answers with a reset. It costs the return of a member one round trip. So it starts
+only after 15 s of refusals: a partition is silent, and a peer that has just healed registers sooner than that. The flight's 430 bytes stay, because a smaller
+one would not allow a full packet in the answer. The virtual relays now refuse for a machine that has been off for 75 s, as real ones do.

@@ -56,3 +56,21 @@ shared bottleneck and below a window of 400 KB: at 0.5 Mbit/s they raised 50 KB 
 Most of the rest is [a rate that jitter has distorted](transport-rate-control.md). Not built: interleaving four blocks, which
 delays the installation of the last 600 KB; and one code over the whole transfer, which needs about half the symbols but five
 times the donor's CPU.
+
+## Small messages to several neighbours
+
+With fixed neighbours, a device sends each commit on about six sessions, and the symbols of those one-segment blocks were 35-39% of all bytes.
+`rig bench group --phases load,isolated`: 40 devices, 20 commits a second, 900 ms, 3% loss, in virtual time; seeds 1 and 2.
+
+| Symbols of a device with three or more busy sessions | Bytes over the minimum | Commit p50; max, s | Heal, s | Its bytes |
+| --- | --- | --- | --- | --- |
+| Only the device's budget of 31 KB/s | 11.6, 11.5 | 1.8, 2.0; 3.9, 4.2 | 8.5, 8.8 | 13.7, 14.0 |
+| Also 5 KB per session, and 50 bytes a second | 8.0, 8.4 | 2.7, 2.7; 5.2, 4.9 | 8.9, 8.3 | 12.8, 12.6 |
+| Beyond that, one symbol per 6 segments | 8.3, 8.5 | 1.8, 1.8; 4.1, 3.6 | 9.3, 8.9 | 11.0, 12.9 |
+| **One per 12** | 8.0, 8.2 | 1.9, 1.9; 4.2, 3.7 | 8.0, 8.9 | 10.4, 12.2 |
+
+The guess that flooding is its own redundancy was half wrong. A session delivers in order, so at this rate most sessions were waiting for some retransmission.
+Their blocks then grew past 24 KB, and got many symbols too late. The sparse symbol needs 12 undelivered segments, so a slow flow on a short path gets none.
+
+The 5 KB protect the start of a session, which a join and a heal wait for, and any rare commit. A host, and a device with one or two busy sessions, keep all
+their symbols. Pings and small messages now count toward the loss estimate, which had stayed at 4% on a path without any loss.

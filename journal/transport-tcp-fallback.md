@@ -140,3 +140,19 @@ On byte-level links, 20,000 rows took 0.86 s at 50 ms and 4.29 s at 900 ms, and 
 - **A relayed member without UDP** has one connection to its relay: 10.2 / 24 s and 1.11 B on `satellite`.
 - If a busy receiver acknowledges the whole first window at once, a short queue goes unnoticed and the transfer is not paced.
 - Repair symbols across connections might save the last one or two round trips on `worst`. They were not built.
+
+## Repetitions on a shared link
+
+Behind a queue that other transfers fill, every packet is late, so the tail of each transfer was sent twice. Repetitions there now wait until the delivery in order
+stops. The transport alone in virtual time, two seeds: p50 / p99 in seconds, and the sent bytes over the size.
+
+| 60 joins of 150 KB in 12 s, from an uplink of 3 Mbit/s | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| Before | 21.7 / 32.1, 1.64 | 24.7 / 34.7, 1.66 |
+| Waiting for any acknowledgement to stop; those of pings postponed it without end | 17.1 / 22.7, 1.12 | 19.6 / 24.4, 1.20 |
+| **Waiting for the delivery in order to stop** | 16.5 / 21.5, 1.09 | 19.2 / 23.4, 1.15 |
+
+A simulated heal then took 12.7 s, for an older cause: a cut had ended 24 of 26 connections silently, and repetitions went to those whenever the working one's window was full.
+A connection with a late packet now gets nothing while another has none.
+
+@@TCP@@
