@@ -73,6 +73,19 @@ class ArchitectureTest {
   }
 
   @Test
+  void onlyTheTunnelsOfTheTransportUseNetty() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns("transport"))
+        .and()
+        .resideOutsideOfPackages(toPatterns("transport.tunnel"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("io.netty..")
+        .check(CLASSES);
+  }
+
+  @Test
   void hostsAndRelaysHaveNoTableCode() {
     forbidDependencies(toPatterns("server.host", "server.relay"), toPatterns("tables"));
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.virtual.VirtualLink;
@@ -23,6 +25,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RelayFaultTest extends VirtualRelay {
   private final Machine target = new Machine(Identity.generate(random));
   private final Machine dialer = new Machine(Identity.generate(random));
+
+  @Test
+  void idleDialProbesAnUnregisteredMachineCheaplyAndFindsItAgain() {
+    RecordingStream outgoing = new RecordingStream();
+    dialer.sessions.openStream(
+        new Endpoint(target.identity.getId(), List.of(ADDRESS)),
+        DialPriority.IDLE,
+        () -> ByteString.EMPTY,
+        outgoing);
+    scheduler.advanceTime(30_000);
+    long byteCount = network.getByteCount();
+
+    scheduler.advanceTime(60_000);
+
+    assertThat(network.getByteCount() - byteCount).isLessThan(21 * 70);
+    target.registerAtRelay(ADDRESS);
+    waitUntil(outgoing::isConnected, 4_000);
+  }
 
   @Test
   void dialCompletesWhenItsTargetRegisters() {

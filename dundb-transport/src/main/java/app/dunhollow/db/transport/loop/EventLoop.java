@@ -124,6 +124,23 @@ public final class EventLoop implements Scheduler {
     return group;
   }
 
+  synchronized void start() {
+    if (!stopped) {
+      startThread();
+    }
+  }
+
+  /** Returns false if the process has no descriptor left for the selector. */
+  boolean tryStart() {
+    try {
+      start();
+      return true;
+    } catch (UncheckedIOException e) {
+      LOG.debug("Cannot start a network thread", e);
+      return false;
+    }
+  }
+
   synchronized int countTasks() {
     return tasks.size();
   }

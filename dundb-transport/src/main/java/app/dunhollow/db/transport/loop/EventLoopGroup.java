@@ -50,6 +50,8 @@ public final class EventLoopGroup implements Scheduler, Iterable<EventLoop> {
     for (int index = 0; index < loopCount; index++) {
       loops.add(new EventLoop(this, index));
     }
+    // The first loop takes the work of any that cannot start later.
+    loops.get(0).start();
   }
 
   public int getLoopCount() {
@@ -77,7 +79,7 @@ public final class EventLoopGroup implements Scheduler, Iterable<EventLoop> {
    */
   public synchronized EventLoop selectSocketLoop() {
     if (socketRate.recordEvent() || socketCount == MAX_CONSECUTIVE_SOCKETS) {
-      socketLoopIndex = (socketLoopIndex + 1) % loops.size();
+      socketLoopIndex = selectStartedIndex(socketLoopIndex + 1);
       socketCount = 0;
     }
     socketCount++;
@@ -105,7 +107,7 @@ public final class EventLoopGroup implements Scheduler, Iterable<EventLoop> {
   public void executeInBackground(Runnable task) {
     EventLoop loop = selectLoop();
     if (loop.countBackgroundTasks() >= MAX_PENDING_BACKGROUND_TASKS) {
-      loop = loops.get(Math.floorMod(overflowCount.incrementAndGet(), loops.size()));
+      loop = loops.get(selectStartedIndex(overflowCount.incrementAndGet()));
     }
     loop.executeInBackground(task);
   }
@@ -152,6 +154,11 @@ public final class EventLoopGroup implements Scheduler, Iterable<EventLoop> {
     return coalescing;
   }
 
+  private int selectStartedIndex(int count) {
+    int index = Math.floorMod(count, loops.size());
+    return loops.get(index).tryStart() ? index : 0;
+  }
+
   private @Nullable EventLoop findOwnLoop() {
     EventLoop current = EventLoop.findCurrent();
     return current != null && current.getGroup().equals(this) ? current : null;
@@ -164,7 +171,7 @@ public final class EventLoopGroup implements Scheduler, Iterable<EventLoop> {
     }
     int index = sharedIndex;
     if (loops.get(index).countTasks() > MAX_PENDING_TASKS) {
-      index = (index + 1) % loops.size();
+      index = selectStartedIndex(index + 1);
       sharedIndex = index;
     }
     return loops.get(index);

@@ -77,7 +77,7 @@ final class ConnectionAcceptor implements EventLoop.ReadinessHandler, PacketList
       while (acceptedCount < MAX_SOCKETS_PER_TURN && acceptSocket()) {
         acceptedCount++;
       }
-    } catch (IOException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
       loop.schedule(FAILURE_PAUSE_MILLIS, this::resumeAccepting);
       LOG.warn("Cannot accept a connection: reason={}", e.toString());
       return acceptedCount;
