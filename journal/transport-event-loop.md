@@ -53,7 +53,40 @@ and a restart empties it; a miss costs 28 µs.
 
 ## Measurements
 
-@@MEASUREMENTS@@
+**A new JVM**, from `main` until the first datagram has left, with the transport alone: 551-584 ms and 2,713 classes with Netty, against 416-469 ms and 2,146
+classes at commit 6fc714ef. These are six alternating runs each on a busy machine. The recorded class list of a join has no class of Netty.
+
+**One host of 8 cores**, on an idle machine with under 0.01 cores of steal, three alternating runs each. The generator used 1.3-3.8 of its 12 cores.
+
+```sh
+bin/dundb rig bench fleet --one-upstream --group-size 16 --groups-per-device 1 --groups 8000 --joined-percent 12 --threads 10 \
+  --host-cpus 0-7 --host-cpus 8-13 --host-cpus 14-19 --jvm-option=-Xmx8g --phase seconds=8,reconnects=6000 \
+  --phase seconds=5,reconnects=6000 --phase seconds=17,online=100000 --phase seconds=6,online=100000 \
+  --phase seconds=2,online=100000 --event kind=heap,at=37
+```
+
+| | 28e59674: the loops and the head record | With the cryptography, 4 padded packets and no reference writes | Goal |
+| --- | --- | --- | --- |
+| Reconnect at 6,000 a second, µs | 647, 601, 656 | 509, 520, 529 | 400 |
+| Its packets up; down | 17.5; 3.4 | 8.5; 3.4 | |
+| Idle connection of 100,000, µs a second | 15.5, 15.7, 15.6 | 12.6, 11.9, 12.8 | 10 |
+| Live heap per connection, groups included | 7.3 KB | 5.9 KB | 8 KB |
+
+One run of each commit failed a check whose text was not kept. A similar run reported a third copy that a quiet fleet had not made. The changes of the second column
+were not timed one by one; the table of floors gives each one's size. The loops were not timed apart from the head record.
+
+**What is left**, from a host of 4 cores on a busy machine, as shares of its samples. Both goals are missed.
+
+| Idle, 18,000 pings a second | % | 3,000 reconnects a second | % |
+| --- | --- | --- | --- |
+| Sending, which on loopback includes the delivery | 32 | Curve operations | 26 |
+| Sleeping and polling | 17 | The rest of Noise; 3 of it for a cipher that noise-java creates and nobody uses | 10 |
+| Receiving | 9 | The group, on a worker | 23 |
+| AES-GCM | 8 | Sending; receiving | 8; 3 |
+| The session's logic, mostly at its first access to each object | About 30 | Sleeping and polling; garbage collection | 6; 3 |
+
+Resumption would remove the curve operations, and so about meet the goal for reconnects. It needs a ticket that outlives the app's process, and an argument about replay and
+cloned disks, so it is not built. For idle connections, the next steps are a session in fewer objects, and all sockets on one loop while the load is low.
 
 ## Overload
 

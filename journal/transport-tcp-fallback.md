@@ -155,4 +155,9 @@ stops. The transport alone in virtual time, two seeds: p50 / p99 in seconds, and
 A simulated heal then took 12.7 s, for an older cause: a cut had ended 24 of 26 connections silently, and repetitions went to those whenever the working one's window was full.
 A connection with a late packet now gets nothing while another has none.
 
-@@TCP@@
+On real TCP without a shared link, both changes together leave the median and the bytes, and may lengthen the tail. These are p50 / maximum of 30 joins of 890 KB, on a busy machine:
+
+| Link | Before | After |
+| --- | --- | --- |
+| `worst`, three seeds | 12.2 / 14.5, 12.8 / 15.7, 12.9 / 14.4 | 12.9 / 15.4, 12.9 / 16.0, 12.3 / 15.2 |
+| `satellite` | 6.3 / 7.2 | 6.4 / 7.4 |

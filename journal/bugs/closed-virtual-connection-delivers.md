@@ -1,0 +1,8 @@
+# A closed virtual connection hid the end of its session
+
+- **Found by:** a simulator seed, in which a stream stayed silent for 17 s without a suspicion.
+- **Cause:** The responder had ended its session with 60 KB in the connection's buffer, and its reset waited behind them on a slow link. Each packet
+  of that backlog counted as a sign of life. A kernel would have answered the initiator's pings with a TCP reset; `VirtualConnection` dropped them.
+- **Fix:** A virtual connection that gets data after its close resets its peer.
+- **Test:** `SessionLifecycleTest.backlogOfAnEndedSessionDoesNotKeepItsPeerAlive`.
+- **Remains:** Through a real relay, the two legs are separate connections, so a backlog at the relay can still delay a reset.
