@@ -2,8 +2,8 @@ package app.dunhollow.db.transport.discovery;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.socket.LocalInterfaces;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,12 +39,12 @@ public final class LanDiscovery implements AutoCloseable {
   private static final String SERVICE_TYPE = "_dundb._tcp.local.";
   private static final int QUERY_INTERVAL_SECONDS = 4;
   private static final ThreadFactory CLOSE_THREADS =
-      new DefaultThreadFactory("dundb-discovery-close", true);
+      DaemonThreads.createFactory("dundb-discovery-close");
 
   private final ScheduledExecutorService executor =
       new ScheduledThreadPoolExecutor(
           1,
-          new DefaultThreadFactory("dundb-discovery", true),
+          DaemonThreads.createFactory("dundb-discovery"),
           new ThreadPoolExecutor.DiscardPolicy());
   private final Announcements announcements = new Announcements();
   private final List<JmDNS> responders = new ArrayList<>();
