@@ -28,7 +28,6 @@ final class VirtualConnection extends VirtualChannel {
   private long lastArrivalMillis;
   private boolean transmitting;
   private boolean broken;
-  private boolean closedLocally;
 
   /** What the congestion window allows now. */
   private long freeWindowBytes;
@@ -74,7 +73,7 @@ final class VirtualConnection extends VirtualChannel {
   public void sendPacket(byte[] packet) {
     if (!isClosed()) {
       VirtualConnection receiver = requireNonNull(remote);
-      transmit(packet.length, () -> receiver.receivePacket(packet));
+      transmit(packet.length, () -> receiver.deliverPacket(packet));
     }
   }
 
@@ -102,7 +101,6 @@ final class VirtualConnection extends VirtualChannel {
     if (!isClosed() && receiver != null) {
       transmit(0, () -> receiver.terminate("Connection closed"));
     }
-    closedLocally = true;
     super.close();
   }
 
@@ -111,23 +109,6 @@ final class VirtualConnection extends VirtualChannel {
     terminate("Connection reset");
     if (remote != null) {
       remote.terminate("Connection reset");
-    }
-  }
-
-  /** A kernel answers data for a closed socket with a reset, and discards what that had queued. */
-  private void receivePacket(byte[] packet) {
-    if (!closedLocally) {
-      deliverPacket(packet);
-    } else if (!broken && !link.isCut() && !owner.isPoweredOff()) {
-      VirtualConnection sender = requireNonNull(remote);
-      network
-          .getScheduler()
-          .schedule(
-              link.getDelayMillis(),
-              () -> {
-                broken = true;
-                sender.terminate("Connection reset");
-              });
     }
   }
 
