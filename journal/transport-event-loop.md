@@ -75,6 +75,8 @@ bin/dundb rig bench fleet --one-upstream --group-size 16 --groups-per-device 1 -
 One run of each commit failed a check whose text was not kept. A similar run reported a third copy that a quiet fleet had not made. The changes of the second column
 were not timed one by one; the table of floors gives each one's size. The loops were not timed apart from the head record.
 
+With only 3,300 connections per host, an idle one costs 31-34 µs a second, against 29-34 at commit 42a1f311: each ping still wakes a thread there.
+
 **What is left**, from a host of 4 cores on a busy machine, as shares of its samples. Both goals are missed.
 
 | Idle, 18,000 pings a second | % | 3,000 reconnects a second | % |
