@@ -184,7 +184,10 @@ public final class ReinstatementProbe {
     ByteString link =
         new KeyLinks(state.getMembership())
             .createRelink(
-                grantId, state.getMachine(), OwnAddresses.listAddresses(state.getMachine(), state));
+                grantId,
+                state.getMachine().identity(),
+                state.getMachine().listIdentities(),
+                OwnAddresses.listAddresses(state.getMachine(), state));
     if (link == null) {
       return;
     }

@@ -328,6 +328,7 @@ public final class SnapshotScheduler {
             snapshot,
             key,
             loop,
+            loop::startSlice,
             () -> {
               boolean valid = false;
               try {

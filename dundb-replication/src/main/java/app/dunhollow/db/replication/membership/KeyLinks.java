@@ -7,7 +7,6 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
-import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.membership.wire.KeyLinkRecord;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -70,19 +69,17 @@ public final class KeyLinks {
 
   /**
    * Returns the serialized link from {@code grantId}, which a peer's {@link #findRelinkGrantId}
-   * returned, to the present key of {@code machine}. Returns null if that key has no old key.
+   * returned, to {@code presentKey}, signed by one of {@code ownKeys}. Returns null if that key has
+   * no old key.
    */
   public @Nullable ByteString createRelink(
-      ByteString grantId, Machine machine, List<Address> addresses) {
-    return graph.getGrants(machine.identity().getId()).stream()
+      ByteString grantId, Identity presentKey, List<Identity> ownKeys, List<Address> addresses) {
+    return graph.getGrants(presentKey.getId()).stream()
         .map(graph.oldGrantsByLinkedGrant::get)
         .filter(Objects::nonNull)
-        .flatMap(
-            oldGrant ->
-                machine.listIdentities().stream()
-                    .filter(key -> key.getId().equals(oldGrant.device)))
+        .flatMap(oldGrant -> ownKeys.stream().filter(key -> key.getId().equals(oldGrant.device)))
         .findFirst()
-        .map(oldKey -> signLink(grantId, oldKey, machine.identity(), addresses).toByteString())
+        .map(oldKey -> signLink(grantId, oldKey, presentKey, addresses).toByteString())
         .orElse(null);
   }
 

@@ -140,6 +140,7 @@ public final class SnapshotReceiver {
               snapshot,
               key,
               channel.getLoop(),
+              channel.getLoop()::startSlice,
               () -> channel.runIfOpen(snapshot.getObjects().isDeleted() ? channel::close : append));
     }
   }

@@ -8,7 +8,6 @@ import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
-import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.snapshot.ChunkPipeline;
 import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -21,7 +20,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,12 +108,16 @@ public final class SnapshotApplier {
    * is valid, {@link #verifySnapshot} needs no time in {@code onEnd}.
    */
   public void verifyInSlices(
-      StoredSnapshot snapshot, SymmetricKey key, EventLoop loop, Runnable onEnd) {
+      StoredSnapshot snapshot,
+      SymmetricKey key,
+      Executor executor,
+      Supplier<BooleanSupplier> startSlice,
+      Runnable onEnd) {
     List<Runnable> listeners =
         verificationListeners.computeIfAbsent(snapshot, unused -> new ArrayList<>());
     listeners.add(onEnd);
     if (listeners.size() == 1) {
-      new Verification(snapshot, key, loop).run();
+      new Verification(snapshot, key, executor, startSlice).run();
     }
   }
 
@@ -168,23 +173,29 @@ public final class SnapshotApplier {
   private final class Verification implements Runnable {
     private final StoredSnapshot snapshot;
     private final SymmetricKey key;
-    private final EventLoop loop;
+    private final Executor executor;
+    private final Supplier<BooleanSupplier> startSlice;
     private final Cancellable retention;
     private @Nullable Iterator<ByteString> chunks;
     private @Nullable SnapshotCheck check;
 
-    Verification(StoredSnapshot snapshot, SymmetricKey key, EventLoop loop) {
+    Verification(
+        StoredSnapshot snapshot,
+        SymmetricKey key,
+        Executor executor,
+        Supplier<BooleanSupplier> startSlice) {
       this.snapshot = snapshot;
       this.key = key;
-      this.loop = loop;
+      this.executor = executor;
+      this.startSlice = startSlice;
       retention = snapshot.getObjects().retain();
     }
 
     @Override
     public void run() {
       try {
-        if (!snapshot.getObjects().isDeleted() && !checkChunks(loop.startSlice())) {
-          loop.execute(this);
+        if (!snapshot.getObjects().isDeleted() && !checkChunks(startSlice.get())) {
+          executor.execute(this);
           return;
         }
       } catch (CorruptRecordException e) {
