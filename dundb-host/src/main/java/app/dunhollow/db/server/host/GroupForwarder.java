@@ -18,12 +18,16 @@ final class GroupForwarder implements EntryForwarder {
   /** More belongs in a session, whose flow control does not delay the other groups. */
   private static final int MAX_APPEND_BYTES = 64 * 1024;
 
+  /** A prefix of the log, and the number of the append that ended with it. */
+  private record SentPrefix(long appendNumber, LogPosition prefix) {}
+
   private final GroupId groupId;
   private final ReplicationSender sender;
   private final Executor executor;
   private final Runnable onReport;
-  private final Map<MachineId, LogPosition> storedPrefixes = new HashMap<>(0);
+  private final Map<MachineId, SentPrefix> storedPrefixes = new HashMap<>(0);
   private LogPosition sentPrefix = LogPosition.getDefaultInstance();
+  private long appendCount;
   private int pendingCount;
   private boolean failed;
 
@@ -64,18 +68,19 @@ final class GroupForwarder implements EntryForwarder {
             .setRunningHash(prefix.getRunningHash())
             .build();
     sentPrefix = prefix;
+    SentPrefix sent = new SentPrefix(++appendCount, prefix);
     for (Endpoint host : otherHosts) {
       pendingCount++;
       sender.sendAppend(
-          host, append, stored -> executor.execute(() -> recordReport(host.id(), prefix, stored)));
+          host, append, stored -> executor.execute(() -> recordReport(host.id(), sent, stored)));
     }
     return true;
   }
 
   @Override
   public long getStoredPosition(MachineId host, EntryLog log) {
-    LogPosition prefix = storedPrefixes.get(host);
-    return prefix != null && log.hasPrefix(prefix) ? prefix.getPosition() : 0;
+    SentPrefix stored = storedPrefixes.get(host);
+    return stored != null && log.hasPrefix(stored.prefix()) ? stored.prefix().getPosition() : 0;
   }
 
   @Override
@@ -107,10 +112,14 @@ final class GroupForwarder implements EntryForwarder {
     }
   }
 
-  private void recordReport(MachineId host, LogPosition prefix, boolean stored) {
+  /** The reports of one host can arrive in another order than their appends were sent. */
+  private void recordReport(MachineId host, SentPrefix sent, boolean stored) {
     pendingCount--;
     if (stored) {
-      storedPrefixes.put(host, prefix);
+      storedPrefixes.merge(
+          host,
+          sent,
+          (known, added) -> known.appendNumber() > added.appendNumber() ? known : added);
     } else {
       failed = true;
       storedPrefixes.remove(host);
