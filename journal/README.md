@@ -142,6 +142,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [One schema per app version](schema-override.md)
 - [Full-text search](search-indexes.md)
 - [SQL beside plain SQLite](sql-benchmark.md)
+- [One-row commits with peers](commits-with-peers.md)
 - [SQL of one member that crashes or freezes another's device](sql-guard.md)
 - [The memory of concurrent statements](statement-memory.md)
 - [Triggers](triggers.md)
