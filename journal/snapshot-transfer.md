@@ -32,7 +32,7 @@ The simulator missed it, because no virtual time passes inside a task, so its me
 
 ## Measurements
 
-The budget omits the inviter's delay and upload. Real processes and warm JVMs, on a machine that other builds overloaded (load 50 to 110 on 24 cores). Times are upper bounds.
+The budget omits the inviter's delay and upload. Real processes and warm JVMs, on a machine that other builds overloaded (load 30 to 110 on 24 cores). Times are upper bounds.
 Each invitation follows 10 updates, and is redeemed 1 s after its creation.
 
 ```sh
@@ -44,18 +44,20 @@ bin/dundb rig bench join --batch 1 --warmup-joins 5 --settle-s 4 --rows 100000 -
 | --- | --- | --- | --- | --- |
 | 42a1f311: 100,000, `broadband`, recent | 3 | 22.7 / 23.7 (4.11) | 11,647 / 13,650 | 7,670 |
 | 100,000, `broadband`, recent | 10 | 2.95 / 2.98 (4.11) | 83 / 1,512 | 350 |
+| 100,000, `broadband`, uniform | 6 | 3.00 / **5.90** (4.19) | 161 / 4,180 | 510 |
+| 200,000, `broadband`, recent | 5 | 5.59 / **9.49** (7.77) | 125 / 6,827 | 550 |
 | 20,000, `broadband`, recent | 8 | 0.79 / 0.95 (1.14) | 51 to 70 | 240 |
 | 20,000, `mobile`, recent; the inviter stops after 2 s | 8 | 1.56 / 1.80 (2.13) | 53 / 93 | 240 |
-| 20,000, `worst`, recent | 5 | 4.50 / 4.73 (4.54) | 64 / 71 | 300 |
+| 20,000, `worst`, recent | 5 | 4.50 / **4.73** (4.54) | 64 / 71 | 300 |
 
-The 1,512 KB belong to the first invitation after the benchmark's bulk load, when the hosts' snapshot was behind. The CPU time is the whole process's, with the 10
-commits and their compilation; the build takes 130 to 190 ms of it.
+Each upload above 1 MB, and the bold join in its row, belongs to the first invitation, seconds after the benchmark's bulk load. The hosts' snapshot was probably
+still behind; that was not traced. The CPU time is the whole process's, with the 10 commits; at 100,000 rows a build alone takes 130 to 190 ms.
 
 | Case, one run each | Result |
 | --- | --- |
 | A member returns after 40,000 commits over 5,000 rows | 125 KB in 0.6 s; a joiner gets 128 KB |
 | A member of a 30 MB group lacks one commit that its peer has only in a snapshot | 48 KB in 4.8 s, nearly all of it CPU time |
-| 180 local writes during a catch-up of 600,000 rows | The slowest took 0.2 s |
+| 462 local writes during a catch-up of 1,000,000 rows, with no idle core | p50 52 ms, p99 164 ms (goal 50), max 208 ms |
 
 ## Next
 
@@ -63,4 +65,6 @@ commits and their compilation; the build takes 130 to 190 ms of it.
 2. A member encodes, verifies and merges the chunks that equal its rows. Skipping the last two would make catch-up proportional to the difference.
 3. Cache each table's survey sums in memory, so that a second invitation reads only the changed tables.
 4. A joiner pulls from one donor at a time. A classroom needs it to request different objects from several; the request already names objects.
-5. A joiner's write-ahead log is as large as its file until it is emptied, 10 s after the merge.
+5. Find why the first invitation after a bulk load uploads up to half of the group.
+6. A write that arrives early in a slice of 100 ms waits for its end. Ending a slice when a write is queued would lower the p99.
+7. A joiner's write-ahead log is as large as its file until it is emptied, 10 s after the merge.
