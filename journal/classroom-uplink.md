@@ -95,6 +95,9 @@ The floor is the time of all bytes on the link.
 | A first decrease at 6% of loss | Not used: 3% of random loss reaches that in one sample of thirty, while the senders are far below the capacity. It takes 20%. |
 | A fifth of the rate for the waiting transfers' packets | 1.13 B against 1.10 B with a tenth, and a later median |
 
+On real processes, 30 joins of 2,000 rows in 3 s from a relayed member on `mobile` took 3.0 / 5.6 s, against 4.7 / 6.2 s, and that member sent 73 KB per join
+against 82. That is one run each, side by side on a shared machine. `school` was not run on real processes with this change.
+
 **Open:** with under 25 kbit/s per session, as for 200 joins on 5 Mbit/s, first flights are lost whole and sessions move to TCP, which the bucket does not pace.
 That takes twice the floor, and 100 joins on 1 Mbit/s do not finish in 200 s. The donor must admit fewer there. Virtual TCP has no congestion control, which overstates this.
 

@@ -3,7 +3,7 @@
 - **Found by:** a simulator seed, in which a stream stayed silent for 17 s without a suspicion.
 - **Cause:** The responder had ended its session with 60 KB in the connection's buffer, and its reset waited behind them on a slow link. Each packet
   of that backlog counted as a sign of life. A kernel would have answered the initiator's pings with a TCP reset; `VirtualConnection` dropped them.
-- **Open.** The commit "Reset a virtual connection that gets data after its close" fixes it, and was taken back: it changes the course of
+- **Open.** Commit 600cee23 fixes it, and was taken back: it changes the course of
   `SlowMemberTest.slowDownlinkReceivesABacklogThatManyPeersHold`, whose seed 3 then misses its limit. Seed 11 misses it with and without the fix, so that test's
   subject needs work first.
 - **Test:** `SessionLifecycleTest.backlogOfAnEndedSessionDoesNotKeepItsPeerAlive`.
