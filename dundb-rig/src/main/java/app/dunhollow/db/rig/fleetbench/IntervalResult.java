@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
 /**
@@ -28,6 +29,7 @@ record IntervalResult(
     int endSecond,
     List<OperationResult> operations,
     Map<Integer, Double> hostCores,
+    Map<String, Double> threadCores,
     double generatorCores,
     double busyCores,
     double stolenCores,
@@ -73,11 +75,15 @@ record IntervalResult(
     List<List<Measurements.Usage>> usage =
         machines.stream().map(machine -> machine.usage().subList(startSecond, endSecond)).toList();
     Map<Integer, Double> hostCores = new TreeMap<>();
+    Map<String, Double> threadCores = new TreeMap<>();
     DeviceShard.Sample devices = DeviceShard.Sample.ZERO;
     for (Measurements.Usage second : usage.stream().flatMap(List::stream).toList()) {
       second
           .hostCores()
           .forEach((host, cores) -> hostCores.merge(host, cores / seconds, Double::sum));
+      second
+          .threadCores()
+          .forEach((kind, cores) -> threadCores.merge(kind, cores / seconds, Double::sum));
       devices = devices.addSample(second.devices());
     }
     return new IntervalResult(
@@ -86,6 +92,7 @@ record IntervalResult(
         endSecond,
         operations,
         hostCores,
+        threadCores,
         computeMeans(usage, Measurements.Usage::generatorCores).sum(),
         computeMeans(usage, Measurements.Usage::busyCores).max().orElse(0),
         computeMeans(usage, Measurements.Usage::stolenCores).max().orElse(0),
@@ -128,6 +135,7 @@ record IntervalResult(
             devices.maxTurnMillis(),
             busyCores,
             stolenCores));
+    lines.add("  hosts' threads: " + formatThreads());
     lines.add(
         String.format(
             Locale.ROOT,
@@ -203,6 +211,15 @@ record IntervalResult(
             100.0 * operation.unfinishedCount() / operation.startedCount(),
             operation.refusedCount(),
             operation.servedCount() / seconds);
+  }
+
+  /** Lists the cores of each kind of thread, the busiest first. */
+  private String formatThreads() {
+    return threadCores.entrySet().stream()
+        .filter(kind -> kind.getValue() >= 0.005)
+        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+        .map(kind -> String.format(Locale.ROOT, "%s %.2f", kind.getKey(), kind.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   private double sumHostCores() {

@@ -43,12 +43,14 @@ record Measurements(
    * One second of one machine.
    *
    * @param hostCores by the host's index
+   * @param threadCores those of all hosts, by the kind of thread
    * @param udpDropCount the datagrams that the machine has dropped, because a socket's buffer was
    *     full
    * @param devices the load devices' traffic in this second
    */
   record Usage(
       Map<Integer, Double> hostCores,
+      Map<String, Double> threadCores,
       double generatorCores,
       double busyCores,
       double stolenCores,

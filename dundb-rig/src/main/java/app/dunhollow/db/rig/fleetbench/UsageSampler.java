@@ -24,6 +24,7 @@ record UsageSampler(HostProcesses hosts, LoadGenerator generator) {
   /** Totals since the start of the machine or the process. */
   private record Counters(
       Map<Integer, Long> hostMillis,
+      Map<String, Double> recentThreadSeconds,
       long generatorNanos,
       long busyTicks,
       long stolenTicks,
@@ -32,23 +33,25 @@ record UsageSampler(HostProcesses hosts, LoadGenerator generator) {
 
   /** Returns after {@code seconds} from {@code startNanos}, with one element for each. */
   List<Measurements.Usage> sampleSeconds(long startNanos, int seconds) {
+    ThreadTimes threads = new ThreadTimes();
     List<Counters> counters = new ArrayList<>();
     for (int second = 0; second <= seconds; second++) {
       Tasks.sleepUntil(startNanos + TimeUnit.SECONDS.toNanos(second));
-      counters.add(readCounters());
+      counters.add(readCounters(threads));
     }
     return IntStream.range(0, seconds)
         .mapToObj(second -> computeUsage(counters.get(second), counters.get(second + 1)))
         .toList();
   }
 
-  private Counters readCounters() {
+  private Counters readCounters(ThreadTimes threads) {
     // user, nice, system, idle, iowait, irq, softirq, steal
     long[] ticks = readNumbers("/proc/stat", "cpu ");
     // InDatagrams, NoPorts, InErrors, OutDatagrams, RcvbufErrors
     long[] udp = readNumbers("/proc/net/snmp", "Udp: ");
     return new Counters(
         hosts.readCpuMillis(),
+        threads.takeSeconds(hosts.getLocalHosts()),
         ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos(),
         ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6],
         ticks[7],
@@ -64,6 +67,7 @@ record UsageSampler(HostProcesses hosts, LoadGenerator generator) {
             hostCores.put(index, (millis - start.hostMillis.getOrDefault(index, 0L)) / 1e3));
     return new Measurements.Usage(
         hostCores,
+        end.recentThreadSeconds,
         (end.generatorNanos - start.generatorNanos) / 1e9,
         (end.busyTicks - start.busyTicks) / TICKS_PER_SECOND,
         (end.stolenTicks - start.stolenTicks) / TICKS_PER_SECOND,

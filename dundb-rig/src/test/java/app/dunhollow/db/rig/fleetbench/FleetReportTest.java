@@ -29,7 +29,16 @@ class FleetReportTest {
           PHASES,
           List.of(),
           Map.of(),
-          Collections.nCopies(2, new Usage(Map.of(0, 0.5), 0, 1, 0.25, 0, DeviceShard.Sample.ZERO)),
+          Collections.nCopies(
+              2,
+              new Usage(
+                  Map.of(0, 0.5),
+                  Map.of("gc", 0.1, "worker", 0.4),
+                  0,
+                  1,
+                  0.25,
+                  0,
+                  DeviceShard.Sample.ZERO)),
           List.of(),
           List.of(),
           true,
@@ -53,6 +62,7 @@ class FleetReportTest {
     assertThat(interval.formatLines())
         .contains(
             "  per join: hosts 250000.0 us, generator 100000.0 us; packets 14.00 up, 30.00 down");
+    assertThat(interval.formatLines()).contains("  hosts' threads: worker 0.40, gc 0.10");
     assertThat(report.failures())
         .containsExactly(
             "LOST: no disk has a replicated write of group-2 of [host-0]: chain at sequence 1",
@@ -111,7 +121,9 @@ class FleetReportTest {
         List.of(),
         log.getHistograms(),
         Collections.nCopies(
-            2, new Usage(Map.of(), 0.1, 1, 0, 0, new DeviceShard.Sample(14, 0, 30, 0, 0, 0, 1))),
+            2,
+            new Usage(
+                Map.of(), Map.of(), 0.1, 1, 0, 0, new DeviceShard.Sample(14, 0, 30, 0, 0, 0, 1))),
         List.of(),
         List.of(
             new WriteCheck.ExpectedGroup(

@@ -98,16 +98,11 @@ final class Population {
     }
     int addedCount = totalCount - onlineDevices.size();
     if (addedCount > offlineDevices.size()) {
-      throw new InvalidRequestException(
-          "A thread needs "
-              + addedCount
-              + " more devices online, but has only "
-              + offlineDevices.size()
-              + " offline; increase --groups");
+      context.reportFailure("A thread has too few devices for online; increase --groups");
     }
     return TaskWindow.runTasks(
         context.loop,
-        addedCount,
+        Math.min(addedCount, offlineDevices.size()),
         concurrency,
         (index, onEnd) -> {
           LoadDevice device = offlineDevices.remove(offlineDevices.size() - 1);
