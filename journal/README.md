@@ -91,6 +91,10 @@ decision: the options that were tried, their numbers, and what failed.
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Repair and rebalancing without a master](fleet-repair.md)
 - [Zones](zones.md)
+- [Placement, and comparing millions of groups](bucket-digests.md)
+- [A load generator for a whole region](load-generator.md)
+- [Where a fleet's CPU time goes](fleet-costs.md)
+- [Hosts of version 0.1.0 under load](fleet-capacity-0.1.0.md)
 - [A host's CPU time over UDP](host-cpu.md)
 - [A host's threads, and its group commit](host-threads.md)
 - [The head record](host-head-record.md)

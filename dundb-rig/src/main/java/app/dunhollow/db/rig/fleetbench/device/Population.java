@@ -1,6 +1,5 @@
 package app.dunhollow.db.rig.fleetbench.device;
 
-import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.util.ArrayList;
 import java.util.Arrays;
