@@ -32,10 +32,11 @@ answers that all ranges differ, and so still learns what it lacks. A hash has 64
 
 ## Stored groups
 
-| Three hosts, one run each | Ready | All groups compared | Notes |
+| One run each | Ready | All groups compared | Notes |
 | --- | --- | --- | --- |
-| 500,000 groups each, on 8 shared cores | 2.1 s; 1.3 s after a kill | 3.3 s; 3.2 s later | 58 MiB of live heap, 490 MiB resident, and 0.03 cores when idle, half of them the compiler's |
-| 2 million each, with about six cores of steal | 3.6 s | 14 s later | The run ended at its time limit before the idle phase |
+| Three hosts with 500,000 groups each, on 8 shared cores | 2.1 s; 1.3 s after a kill | 3.3 s; 3.2 s later | 58 MiB of live heap, 490 MiB resident, and 0.03 cores when idle, half of them the compiler's |
+| Three with 2 million each, and about six cores of steal | 3.6 s | 14 s later | The run ended at its time limit before the idle phase |
+| One with 2 million and no peer, on a busy machine | 2.4 s, also after a kill | Index built 8 s later | 84 MiB of live heap, 750 MiB resident, and 0.01-0.02 cores when idle |
 
 Commit 42a1f311 was not measured with these counts.
 
@@ -49,4 +50,12 @@ Polls now cost a constant each, so a host's share grows with the number of hosts
 - A founding record embeds it, 24 KB for 300 hosts, which each load parses and each join sends.
 - A placement that is not cached takes 42 µs, and the index needs one for each group after a start: 84 s for 2 million.
 
-`prototypes/long-host-list` runs nine real hosts under such a list. Its first run lost ten cores to steal and gave no figures, so the goal of 10% is not measured.
+`prototypes/long-host-list` runs nine real hosts under such a list. One short run of each, on eight reserved cores of a busy machine, with up to 0.6 cores of steal:
+
+| Listed hosts | Commit, µs | Reconnect | Join | Packets to a joiner |
+| --- | --- | --- | --- | --- |
+| 9 | 3,620 | 2,019 | 18,189 | 47 |
+| 300 | 3,231 | 1,876 | 16,018 | 64 |
+
+The long list was 7-12% cheaper, which is noise: these hosts were still compiling, and cost twice what they do on an idle machine. So it is far from twice the
+cost, but the goal of 10% is not proved, and the polls of 291 further hosts are not included. A join carries 22 KB more, so one of 35 KiB no longer fits the first flight.
