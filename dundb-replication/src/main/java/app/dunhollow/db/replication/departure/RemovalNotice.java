@@ -48,10 +48,12 @@ public final class RemovalNotice {
     if (removalIndex == entries.size()) {
       return request;
     }
+    if (Durability.canConfirm(state)) {
+      request.addAllHeldCommits(
+          EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))));
+    }
     return request
         .addAllRemovalEntries(entries.subList(0, removalIndex + 1))
-        .addAllHeldCommits(
-            EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))))
         .addAllHeldCommits(
             EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, true))));
   }

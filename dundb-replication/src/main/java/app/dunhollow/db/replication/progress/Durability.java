@@ -288,6 +288,16 @@ public final class Durability {
     return isMember() ? isReplicated() : countUnreplicatedCommits() == 0 && !hasUnsentRevocation();
   }
 
+  /**
+   * Returns whether the machine of {@code state} may confirm a peer's commits. A device that has
+   * left forwards none, and a peer that lacks its departure would count it as a writer.
+   */
+  public static boolean canConfirm(ReplicaState state) {
+    return state.isHost()
+        || !state.getGate().isSynced()
+        || state.getMembership().getRole(state.getSelf()) != null;
+  }
+
   public boolean isMember() {
     return state.getGate().isSynced() && state.getMembership().getRole(self) != null;
   }

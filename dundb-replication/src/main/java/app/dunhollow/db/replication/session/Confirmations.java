@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -99,7 +100,7 @@ public final class Confirmations {
     return durability.limitConfirmation(peer, position, reachesMajority);
   }
 
-  /** See {@link app.dunhollow.db.replication.progress.PeerCursors#recordLostCommit}. */
+  /** See {@link PeerCursors#recordLostCommit}. */
   void recordLostCommit(long position) {
     durability.getCursors().recordLostCommit(peer, position);
   }
@@ -111,11 +112,19 @@ public final class Confirmations {
 
   /** Records that the entries of {@code batch} are in the log. */
   void recordStoredBatch(Batch batch, boolean active) {
-    storedPosition = batch.getPosition().getPosition();
+    boolean confirms = Durability.canConfirm(state);
+    storedPosition = confirms ? batch.getPosition().getPosition() : storedPosition;
     lastBatchMillis = loop.getNowMillis();
     replyOwed |= batch.getConfirmationRequested();
     if (state.isTrusted(peer) && !peerForgetting) {
-      durability.getCursors().recordBatch(peer, batch, active);
+      PeerCursors cursors = durability.getCursors();
+      // The cursor is a confirmation too, in the next session.
+      cursors.recordBatch(
+          peer,
+          confirms
+              ? batch
+              : batch.toBuilder().setPosition(cursors.getCursor(peer).getReceived()).build(),
+          active);
     }
     if (batch.getConfirmationRequested() && state.isHost() && !state.getMembership().isHost(peer)) {
       if (awaitedBatches.size() == MAX_AWAITED_BATCHES) {

@@ -76,6 +76,28 @@ class ForgetRefusalTest {
     assertThat(founder.disk.getRows()).contains("row");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void writeSurvivesIfItsAuthorMeetsOnlyADeviceThatHasAlsoLeft(int variant) {
+    List<TestMachine> writers = group.addMembers(2);
+    TestMachine author = writers.get(variant % 2);
+
+    TestMachine dialer = writers.get(variant / 2);
+    founder.powerOff();
+    group.network.isolateMachine(author.transport);
+    group.waitUntilQuiet();
+    author.writeRow("row");
+
+    writers.forEach(writer -> writer.applyEdit(MembershipEditor::createLeave));
+    dialer.powerOff();
+    group.network.healAllLinks();
+    dialer.start();
+    group.waitUntilQuiet();
+
+    assertThat(author.requestForgetRefusal()).isNotNull();
+    assertThat(author.getStatus().delivered()).isFalse();
+  }
+
   @Test
   void authorIsNotReplicatedWhileItsOnlyHolderForgets() {
     TestMachine author = group.addMember();
