@@ -59,6 +59,9 @@ still behind; that was not traced. The CPU time is the whole process's, with the
 | A member of a 30 MB group lacks one commit that its peer has only in a snapshot | 48 KB in 4.8 s, nearly all of it CPU time |
 | 462 local writes during a catch-up of 1,000,000 rows, with no idle core | p50 52 ms, p99 164 ms (goal 50), max 208 ms |
 
+At 350da6ba, 1,102 new simulator seeds with `TINY_CHUNKS` (from 39200000) found no wrong row and one late heal: seed 39201200 took 13.9 s of a limit of 12.8.
+It is not diagnosed. The goal was 20,000 seeds.
+
 ## Next
 
 1. Give the simulator a feature that ends slices at random.
