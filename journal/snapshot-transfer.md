@@ -60,7 +60,7 @@ still behind; that was not traced. The CPU time is the whole process's, with the
 | 462 local writes during a catch-up of 1,000,000 rows, with no idle core | p50 52 ms, p99 164 ms (goal 50), max 208 ms |
 
 At 350da6ba, 1,102 new simulator seeds with `TINY_CHUNKS` (from 39200000) found no wrong row and one late heal: seed 39201200 took 13.9 s of a limit of 12.8.
-It is not diagnosed. The goal was 20,000 seeds.
+It fails alike without `TINY_CHUNKS`, and passes without `BLOCKED_UDP`. The goal was 20,000 seeds.
 
 ## Next
 
