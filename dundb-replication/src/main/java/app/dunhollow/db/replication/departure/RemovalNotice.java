@@ -30,7 +30,8 @@ public final class RemovalNotice {
   public static ProofRequest.Builder createRequest(
       ReplicaState state, MachineId peer, Membership membership, Collection<Entry> peerEntries) {
     ProofRequest.Builder request = ProofRequest.newBuilder();
-    if (!membership.isRemoved(peer)) {
+    // The notice ends the peer's delivery, which a device that has left would not take over.
+    if (!membership.isRemoved(peer) || !Durability.canConfirm(state)) {
       return request;
     }
     Membership replayed = new Membership(membership.getFounding());
@@ -48,12 +49,10 @@ public final class RemovalNotice {
     if (removalIndex == entries.size()) {
       return request;
     }
-    if (Durability.canConfirm(state)) {
-      request.addAllHeldCommits(
-          EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))));
-    }
     return request
         .addAllRemovalEntries(entries.subList(0, removalIndex + 1))
+        .addAllHeldCommits(
+            EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, false))))
         .addAllHeldCommits(
             EntryId.toMessages(state.getAncestry().getTips(new ChainId(peer, true))));
   }

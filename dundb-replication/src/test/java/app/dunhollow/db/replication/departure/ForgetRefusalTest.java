@@ -96,6 +96,8 @@ class ForgetRefusalTest {
 
     assertThat(author.requestForgetRefusal()).isNotNull();
     assertThat(author.getStatus().delivered()).isFalse();
+    founder.start();
+    group.assertWithin(30_000, () -> founder.disk.getRows().contains("row"));
   }
 
   @Test
