@@ -40,3 +40,14 @@ and reviewed the rows from `HealBudget` on. A *coverage gap* relaxes no assertio
 | Surviving and uncovered mutants | **Coverage gap** | Docs | Mutation testing was not repeated. |
 | JmDNS and the proxy and WebSocket client decoders are not fuzzed | **Coverage gap** | Code | `SocketFuzzTest` covers only a listening port. |
 | `LostValuePropertyTest` exempts a restored device's later writes that return in a snapshot | Removed | Code | [The bug](bugs/restored-device-unlisted-increment.md) is fixed. |
+
+## Changes with the neighbor rings
+
+A model that wrote none of these changes read them.
+
+| Subject | Result | Reason |
+| --- | --- | --- |
+| Some regression seeds need less than 1 s of slack | Open bug | They must still heal within the budget. The former limit runs as an expected failure. |
+| `StatusClaimTest` waited until a host had noticed its cut | Open bug | The former test runs as an expected failure. |
+| `LargeGroupTest` allows 3.9 s instead of 3 s, and three connections per member instead of one | A cost of the design | A path between neighbors has one more hop than the tree had. |
+| `LargeGroupTest` bounds a returning member's bytes in total, not those from members other than the founder | Necessary | Any neighbor may now be the one source. |

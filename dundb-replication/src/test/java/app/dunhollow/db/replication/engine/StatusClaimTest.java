@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed write reaches the remaining members, and a caught-up device lacks none. */
 class StatusClaimTest {
@@ -186,16 +187,27 @@ class StatusClaimTest {
   }
 
   @Test
+  @ExpectedToFail("A host learns of a cut only after it has missed the other hosts' pings")
   void caughtUpJoinerHasEveryReplicatedWrite() {
+    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ false);
+  }
+
+  @Test
+  void caughtUpJoinerHasEveryReplicatedWriteOnceItsHostHasNoticedTheCut() {
+    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ true);
+  }
+
+  private void assertCaughtUpJoinerHasReplicatedWrite(boolean awaitDetection) {
     TestGroup group = new TestGroup(3, 50);
     Invitation invitation = group.founder.createInvitation();
     group.waitUntilQuiet();
     group.partition(
         group.hosts.subList(0, 1), List.of(group.founder, group.hosts.get(1), group.hosts.get(2)));
     writeReplicatedRow(group, group.founder);
-    // Until it has missed the others' pings, the first host counts on its majority.
-    group.assertWithin(
-        TIMEOUT_MILLIS, () -> group.hosts.get(0).getStatus().connectedPeerCount() < 2);
+    if (awaitDetection) {
+      group.assertWithin(
+          TIMEOUT_MILLIS, () -> group.hosts.get(0).getStatus().connectedPeerCount() < 2);
+    }
     group.founder.powerOff();
     TestMachine joiner = group.startJoin(invitation);
     group.assertWithin(TIMEOUT_MILLIS, () -> joiner.getStatus().caughtUp());

@@ -45,14 +45,7 @@ class SimulationTest {
 
   @Test
   void everySeedThatOnceFailedPasses() throws IOException {
-    List<String> rows;
-    try (InputStream input = SimulationTest.class.getResourceAsStream("regression-seeds.csv")) {
-      rows =
-          new String(input.readAllBytes(), StandardCharsets.UTF_8)
-              .lines()
-              .filter(row -> !row.startsWith("#"))
-              .toList();
-    }
+    List<String> rows = readRegressionRows();
 
     // A parallel stream would leave cores idle, because a few seeds take most of the time.
     Queue<String> firstLines = new ConcurrentLinkedQueue<>();
@@ -62,6 +55,16 @@ class SimulationTest {
         index -> firstLines.add(runRegressionSeed(rows.get((int) index))));
 
     assertThat(firstLines).isNotEmpty().filteredOn(line -> !line.startsWith("State")).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("Some heals over several hops of 900 ms leave less than a second of their budget")
+  void everySeedWithALowerSlackMeetsTheDefaultSlack() throws IOException {
+    assertThat(
+            readRegressionRows().parallelStream()
+                .filter(row -> row.split(",", -1).length > 3)
+                .map(row -> runRegressionSeed(row.substring(0, row.lastIndexOf(',')))))
+        .allMatch(line -> line.startsWith("State"));
   }
 
   @Test
@@ -116,6 +119,15 @@ class SimulationTest {
   }
 
   /** Returns the first line of the report, which is the failure if there is one. */
+  private static List<String> readRegressionRows() throws IOException {
+    try (InputStream input = SimulationTest.class.getResourceAsStream("regression-seeds.csv")) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(row -> !row.startsWith("#"))
+          .toList();
+    }
+  }
+
   private static String runRegressionSeed(String row) {
     String[] columns = row.split(",", -1);
     List<String> arguments =
