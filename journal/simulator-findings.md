@@ -341,3 +341,18 @@ those fixes, 2 of the 6,000 seeds from 3,000,001 on fail, each with a heal of 12
 
 - 608575, on commit 22c5d19f: two devices removed each other, and the loser's last write is
   [under a key that it withheld](../docs/threat-model.md#exact-conditions).
+
+## Commits 81b4c697 and ffe5a412
+
+**18 of the 20,000 seeds from 9,300,000 on fail** on commit 81b4c697. None of them loses a write or acknowledges one early.
+
+| Invariant | Seeds | Result |
+| --- | --- | --- |
+| `TIMELY_CONVERGENCE` | 9303164, 9304097, 9305188, 9307033, 9308732, 9312360, 9313299, 9314818, 9316720, 9316975, 9319259 | Not diagnosed. The heals took 10.1-18.0 s. |
+| `RESTORE_KEEPS_MEMBER` | 9301094, 9309439, 9314373 | [Fixed](bugs/removed-copy-copied-again.md); they pass on the present code. |
+| `QUIESCENCE` | 9300367, 9306975 | Not diagnosed. An idle group still sent messages. Both pass on the present code. |
+| `JOIN_COMPLETES` | 9316185 | Not diagnosed. A joiner whose inviter's disk was erased stays at `AWAITING_KEY`. |
+| `WRITABLE_ONCE_SYNCED` | 9319821 | Not diagnosed. A synced device joins again after a clone with its key has left. |
+
+Seed 10428 fails `TIMELY_CONVERGENCE` on commit ffe5a412: a partial heal with one-way cuts, a cloned device and added hosts takes 13.2 s. It is not diagnosed.
+Seed 39201200 had a heal of 13.9 s on commit 350da6ba, with UDP blocked, which is not diagnosed either.
