@@ -41,7 +41,7 @@ answers that all ranges differ, and so still learns what it lacks. A hash has 64
 Commit 42a1f311 was not measured with these counts.
 
 The scrubber reads 40 small groups a second, so a pass over 2 million takes 14 hours. With nine hosts on a busy machine, the busiest took 0.02 cores when
-idle, and **0.06 during a pass**, which misses the goal of 0.05. With 32 groups per wake-up it took 0.03. That change is in `prototypes/scrubber-bursts`, and should be applied.
+idle, and **0.06 during a pass**, which misses the goal of 0.05. It now reads 32 groups per wake-up, which took 0.03.
 
 ## A list of 300 hosts
 

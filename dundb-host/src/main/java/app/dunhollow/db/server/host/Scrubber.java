@@ -40,6 +40,7 @@ final class Scrubber {
 
   private static final long STEP_DELAY_MILLIS = 25;
   private static final long STEP_DELAY_UNDER_LOAD_MILLIS = 250;
+  private static final int GROUPS_PER_WAKE_UP = 32;
 
   /** Stands for any missing record among the corrupt keys. */
   private static final ByteString MISSING_KEY = ByteString.EMPTY;
@@ -50,6 +51,7 @@ final class Scrubber {
   private final RepairQueue repairQueue;
   private final Set<GroupId> scrubbedGroups = new HashSet<>();
   private final Set<GroupId> corruptGroups = ConcurrentHashMap.newKeySet();
+  private long scheduledGroupCount;
 
   Scrubber(
       Machine machine, MaintenanceContext context, DigestIndex index, RepairQueue repairQueue) {
@@ -115,7 +117,20 @@ final class Scrubber {
       context.executor().schedule(PASS_INTERVAL_MILLIS, () -> scrubNextGroup(ByteString.EMPTY));
     } else {
       ByteString id = next.get(0).getGroupId();
-      scrubGroup(new GroupId(id), () -> scheduleStep(() -> scrubNextGroup(id)));
+      scrubGroup(new GroupId(id), () -> scheduleGroup(() -> scrubNextGroup(id)));
+    }
+  }
+
+  /**
+   * Takes the delays of several groups at once, because a wake-up costs more than a small group.
+   */
+  private void scheduleGroup(Runnable scrub) {
+    if (context.underLoad().getAsBoolean()) {
+      scheduleStep(scrub);
+    } else if (++scheduledGroupCount % GROUPS_PER_WAKE_UP == 0) {
+      context.executor().schedule(GROUPS_PER_WAKE_UP * STEP_DELAY_MILLIS, scrub);
+    } else {
+      context.executor().execute(scrub);
     }
   }
 
