@@ -33,4 +33,7 @@ public interface EntryForwarder {
    * disk after a report, which must then not count for a later request.
    */
   void discardReports();
+
+  /** Makes {@code hosts}, which have not confirmed the log in time, compare their digests soon. */
+  void requestComparison(List<MachineId> hosts);
 }

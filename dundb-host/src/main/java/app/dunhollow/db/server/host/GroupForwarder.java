@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 
 /** The {@link EntryForwarder} of one group, on the host's {@link ReplicationSender}. */
 final class GroupForwarder implements EntryForwarder {
@@ -25,6 +26,7 @@ final class GroupForwarder implements EntryForwarder {
   private final ReplicationSender sender;
   private final Executor executor;
   private final Runnable onReport;
+  private final Consumer<List<MachineId>> onUnconfirmed;
   private final Map<MachineId, SentPrefix> storedPrefixes = new HashMap<>(0);
   private LogPosition sentPrefix = LogPosition.getDefaultInstance();
   private long appendCount;
@@ -32,11 +34,17 @@ final class GroupForwarder implements EntryForwarder {
   private boolean failed;
 
   /** {@code onReport} runs on {@code executor}, which is the group's. */
-  GroupForwarder(GroupId groupId, ReplicationSender sender, Executor executor, Runnable onReport) {
+  GroupForwarder(
+      GroupId groupId,
+      ReplicationSender sender,
+      Executor executor,
+      Runnable onReport,
+      Consumer<List<MachineId>> onUnconfirmed) {
     this.groupId = groupId;
     this.sender = sender;
     this.executor = executor;
     this.onReport = onReport;
+    this.onUnconfirmed = onUnconfirmed;
   }
 
   @Override
@@ -110,6 +118,11 @@ final class GroupForwarder implements EntryForwarder {
       storedPrefixes.clear();
       sentPrefix = LogPosition.getDefaultInstance();
     }
+  }
+
+  @Override
+  public void requestComparison(List<MachineId> hosts) {
+    onUnconfirmed.accept(hosts);
   }
 
   /** The reports of one host can arrive in another order than their appends were sent. */

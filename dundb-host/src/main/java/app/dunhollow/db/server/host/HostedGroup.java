@@ -95,7 +95,13 @@ final class HostedGroup implements ReplicaListener {
             owner.getCommitter(),
             this::findDigest,
             () -> owner.getListener().onCommitFailed(groupId));
-    forwarder = new GroupForwarder(groupId, owner.getSender(), this::tryExecute, this::requestPass);
+    forwarder =
+        new GroupForwarder(
+            groupId,
+            owner.getSender(),
+            this::tryExecute,
+            this::requestPass,
+            hosts -> owner.getListener().onUnconfirmed(hosts));
     replica = Replica.forHost(machine, groupId, this.store, policy, forwarder, this);
     head = new HeadReplica(machine, groupId, this.store, policy, forwarder);
   }

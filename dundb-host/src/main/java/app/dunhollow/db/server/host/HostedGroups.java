@@ -42,6 +42,9 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     /** Entries that another host has sent, and will not send again unasked, may be lost. */
     default void onCommitFailed(GroupId groupId) {}
 
+    /** A group has ended its sync although the reachable {@code hosts} may lack its entries. */
+    default void onUnconfirmed(List<MachineId> hosts) {}
+
     /** This host stores the group, and the group's records do not name it as a host. */
     default void onNotOwned(GroupId groupId) {}
   }

@@ -90,6 +90,11 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   }
 
   @Override
+  public void onUnconfirmed(List<MachineId> hosts) {
+    context.executor().execute(() -> publisher.requestDelayedScan(hosts));
+  }
+
+  @Override
   public void onNotOwned(GroupId groupId) {
     context.executor().execute(() -> repairQueue.addHandover(groupId));
   }

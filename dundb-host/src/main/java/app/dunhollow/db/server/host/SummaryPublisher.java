@@ -26,6 +26,9 @@ final class SummaryPublisher {
   /** Merges the requests that one event causes, and limits the rate of retries. */
   private static final long SCAN_DELAY_MILLIS = 200;
 
+  /** A slow host fails many groups in a row, and each comparison adds to its load. */
+  private static final long SLOW_PEER_DELAY_MILLIS = 10_000;
+
   /** A range's digest then takes about 1% of the bytes of its summaries. */
   private static final int MIN_GROUPS_PER_RANGE = 16;
 
@@ -38,6 +41,7 @@ final class SummaryPublisher {
   private final Set<MachineId> comparingPeers = new HashSet<>();
 
   private final List<SummaryScan.Recipient> nextRecipients = new ArrayList<>();
+  private final Set<MachineId> delayedPeers = new LinkedHashSet<>();
   private boolean roundScheduled;
   private boolean scanning;
 
@@ -63,6 +67,22 @@ final class SummaryPublisher {
   void requestScan(Collection<MachineId> recipients) {
     scanPending = true;
     scheduleRound(recipients);
+  }
+
+  /** Like {@link #requestScan}, at most once per {@link #SLOW_PEER_DELAY_MILLIS}. */
+  void requestDelayedScan(Collection<MachineId> recipients) {
+    scanPending = true;
+    if (delayedPeers.isEmpty()) {
+      context
+          .executor()
+          .schedule(
+              SLOW_PEER_DELAY_MILLIS,
+              () -> {
+                scheduleRound(delayedPeers);
+                delayedPeers.clear();
+              });
+    }
+    delayedPeers.addAll(recipients);
   }
 
   private void scheduleRound(Collection<MachineId> peers) {
@@ -164,7 +184,7 @@ final class SummaryPublisher {
   }
 
   private void updatePending() {
-    if (!roundScheduled && comparingPeers.isEmpty()) {
+    if (!roundScheduled && comparingPeers.isEmpty() && delayedPeers.isEmpty()) {
       scanPending = false;
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
@@ -17,6 +18,7 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +111,46 @@ class ReplicationStreamTest {
     owners.get(2).setTaskDelayMillis(0);
 
     fleet.awaitSettled(List.of(founder));
+  }
+
+  @Test
+  void ownerThatOutlastsTheSyncFetchesTheCommitBeforeThePeriodicComparison() {
+    owners.get(2).setWriterPaused(true);
+    founder.writeText("blocks the group on the slow owner");
+    founder.awaitReplicated();
+    founder.writeText("x".repeat(2_000_000));
+    founder.awaitReplicated();
+    founder.stop();
+    fleet.scheduler.advanceTime(40_000);
+
+    owners.get(2).setWriterPaused(false);
+
+    fleet.awaitSettled(List.of(founder));
+  }
+
+  @Test
+  void reportOfAnEarlierAppendDoesNotLowerTheStoredPosition() {
+    List<Runnable> reports = new ArrayList<>();
+    FleetPolicy policy = new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL);
+    GroupForwarder forwarder =
+        new GroupForwarder(
+            founder.groupId,
+            new ReplicationSender(owners.get(0).machine, policy),
+            reports::add,
+            () -> {},
+            hosts -> {});
+    Endpoint target = owners.get(1).entry.endpoint();
+    EntryLog log = readLog();
+    forwarder.tryForward(log, log.getEnd(), List.of(target));
+    fleet.waitUntil(() -> reports.size() == 1);
+    log.appendEntry(signCommit(founder.key), /* staged= */ false);
+    forwarder.tryForward(log, log.getEnd() - 1, List.of(target));
+    fleet.waitUntil(() -> reports.size() == 2);
+
+    reports.get(1).run();
+    reports.get(0).run();
+
+    assertThat(forwarder.getStoredPosition(target.id(), log)).isEqualTo(log.getEnd());
   }
 
   @Test

@@ -190,6 +190,13 @@ public final class HostForwarding {
     }
   }
 
+  /** See {@link EntryForwarder#requestComparison}. */
+  void requestComparison(List<MachineId> hosts) {
+    if (forwarder != null && !hosts.isEmpty()) {
+      forwarder.requestComparison(hosts);
+    }
+  }
+
   boolean isPending() {
     return forwarder != null && forwarder.isPending();
   }

@@ -263,12 +263,23 @@ public final class HostTopology {
       if (!syncRequested) {
         cursors.setAwaitedPosition(0);
       }
+      if (pending && !syncRequested) {
+        forwarding.requestComparison(listUnconfirmedHosts(otherHosts));
+      }
     }
     unreachableMillis.keySet().removeIf(host -> !isNeeded(host));
     otherHosts.removeIf(host -> !isNeeded(host.id()));
     dialer.updateDials(Candidate.listOf(otherHosts, DialPriority.NORMAL), connected, host -> true);
     catchUp.updateStage();
     sessions.forEach(this::updateRoute);
+  }
+
+  /** An unreachable host compares its digests anyway when it returns. */
+  private List<MachineId> listUnconfirmedHosts(List<Endpoint> otherHosts) {
+    return otherHosts.stream()
+        .filter(host -> !policy.isUnreachable(host.id()) && !forwarding.hasConfirmedLog(host))
+        .map(Endpoint::id)
+        .collect(Collectors.toList());
   }
 
   /** Tells devices that this host has not reached another one since its start. */
