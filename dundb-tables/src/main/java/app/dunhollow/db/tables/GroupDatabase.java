@@ -360,7 +360,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public SnapshotCheck beginSnapshotCheck(ByteString headerChunk, BigInteger commitCount) {
-    return SnapshotVerifier.beginCheck(store, headerChunk, commitCount);
+    return installation.beginCheck(store, headerChunk, commitCount);
   }
 
   @Override

@@ -144,6 +144,7 @@ abstract class VirtualGroupFixture {
     GroupDatabase database;
     Runnable afterMerge = () -> {};
     Runnable afterSnapshotStart = () -> {};
+    Runnable afterSnapshotCheckStart = () -> {};
 
     /** A store commit with more bytes fails. */
     long freeBytes = Long.MAX_VALUE;
@@ -207,6 +208,8 @@ abstract class VirtualGroupFixture {
                   afterMerge.run();
                 } else if (method.getName().equals("beginSnapshot")) {
                   afterSnapshotStart.run();
+                } else if (method.getName().equals("beginSnapshotCheck")) {
+                  afterSnapshotCheckStart.run();
                 }
                 return result;
               });

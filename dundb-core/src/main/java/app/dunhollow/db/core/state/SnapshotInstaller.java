@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import java.util.Iterator;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the chunks that follow a snapshot's header, in order. A commit can occur between any two
@@ -22,6 +23,20 @@ public interface SnapshotInstaller {
    * only for the sum of lost increments.
    */
   default void setOwnCommits(Iterator<Map.Entry<MachineId, ByteString>> commits) {}
+
+  /**
+   * Supplies a finished {@code check} of this snapshot. The tables may have merged commits and
+   * local writes since it compared its chunks. Called before the first chunk.
+   */
+  default void useComparison(SnapshotCheck check) {}
+
+  /**
+   * Returns a replacement of {@link #installChunk} that merges only the rows that differed in the
+   * comparison, or null if the chunk is needed.
+   */
+  default @Nullable Runnable findComparedChunk(int chunkIndex) {
+    return null;
+  }
 
   /** Merges the chunk at {@code chunkIndex}; the header has index 0. */
   void installChunk(int chunkIndex, ByteString chunk);

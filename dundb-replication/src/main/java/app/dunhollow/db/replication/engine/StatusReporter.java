@@ -85,11 +85,7 @@ final class StatusReporter {
 
   ReplicaStatus createStatus(@Nullable Joiner joiner) {
     ReplicaError readError = findReadError();
-    LogApplier applier = state.getApplier();
-    updateCaughtUp(
-        readError == null
-            && !state.getGate().isRebuilding()
-            && (applier == null || !applier.isCatchingUp()));
+    updateCaughtUp(readError == null && !state.getGate().isRebuilding());
     updateAwaitedSnapshot();
     JoinState joinState = getJoinState(joiner);
     Long estimatedBytes = joiner == null ? Long.valueOf(0) : joiner.getEstimatedBytes();

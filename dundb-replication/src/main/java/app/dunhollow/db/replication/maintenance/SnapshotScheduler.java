@@ -22,7 +22,6 @@ import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotBuilder;
 import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
@@ -54,7 +53,6 @@ public final class SnapshotScheduler {
   private final DigestComparison digests;
   private final SnapshotBuilder builder;
   private final SnapshotBuildTimer timer;
-  private boolean sliceQueued;
 
   /**
    * The host that gets the result of {@link #startEarlyBuild}, and the latest such build's base.
@@ -105,7 +103,6 @@ public final class SnapshotScheduler {
       updateDevice();
     }
     startReproductions();
-    queueCatchUpSlice();
     snapshotDemand.endPass();
     state
         .getSnapshots()
@@ -327,8 +324,8 @@ public final class SnapshotScheduler {
         .verifyInSlices(
             snapshot,
             key,
+            /* preparesMerge= */ false,
             loop,
-            loop::startSlice,
             () -> {
               boolean valid = false;
               try {
@@ -340,20 +337,6 @@ public final class SnapshotScheduler {
                 listener.accept(valid);
               }
             });
-  }
-
-  private void queueCatchUpSlice() {
-    LogApplier applier = state.getApplier();
-    if (applier != null && applier.isCatchingUp() && !sliceQueued) {
-      sliceQueued = true;
-      loop.execute(
-          () -> {
-            sliceQueued = false;
-            if (!closed) {
-              applier.continueCatchUp(state.getKeyRing(), loop.startSlice());
-            }
-          });
-    }
   }
 
   /** Starts the reproductions that downloads wait for. */

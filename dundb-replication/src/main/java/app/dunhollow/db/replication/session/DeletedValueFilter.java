@@ -11,7 +11,6 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import com.google.protobuf.ByteString;
@@ -104,11 +103,6 @@ public final class DeletedValueFilter {
       // A peer that is known only by its proof has yet to send the deletions.
       return !(isMetByPeer(invitation) || (metByPeerTables && !isMetByConnectedPeers(invitation)))
           || (!state.isHost() && !state.isTrusted(peer));
-    }
-    LogApplier applier = state.getApplier();
-    if (applier != null && applier.isCatchingUp()) {
-      // The merged tables will show whether the peer's snapshot has the item.
-      return true;
     }
     if (isMetByPeer(invitation) && !state.canBuildSnapshot()) {
       return false;

@@ -139,8 +139,8 @@ public final class SnapshotReceiver {
           .verifyInSlices(
               snapshot,
               key,
+              /* preparesMerge= */ true,
               channel.getLoop(),
-              channel.getLoop()::startSlice,
               () -> channel.runIfOpen(snapshot.getObjects().isDeleted() ? channel::close : append));
     }
   }

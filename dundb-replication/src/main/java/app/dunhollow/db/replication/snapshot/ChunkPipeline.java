@@ -38,7 +38,10 @@ public final class ChunkPipeline {
   public void installChunk(int index) {
     Prefetch current = prefetch;
     prefetch = startPrefetch(index + 1);
-    if (current != null && current.index() == index) {
+    Runnable comparedMerge = installer.findComparedChunk(index);
+    if (comparedMerge != null) {
+      comparedMerge.run();
+    } else if (current != null && current.index() == index) {
       current.merge().getResult().run();
     } else {
       installer.installChunk(index, cipher.decryptChunk(index, snapshot.readChunk(index)));
@@ -47,7 +50,8 @@ public final class ChunkPipeline {
 
   private @Nullable Prefetch startPrefetch(int index) {
     if (index >= snapshot.getStoredChunkCount()
-        || snapshot.getManifest().getChunkBytes(index) > MAX_PREFETCH_BYTES) {
+        || snapshot.getManifest().getChunkBytes(index) > MAX_PREFETCH_BYTES
+        || installer.findComparedChunk(index) != null) {
       return null;
     }
     ByteString ciphertext = snapshot.readChunk(index);

@@ -48,18 +48,14 @@ final class ConcurrentCommits {
     this.onFailure = onFailure;
   }
 
-  /** Passes those after {@code previousEnd} of the log to {@code installer}. */
-  void addCommits(
-      Manifest snapshot, SnapshotInstaller installer, long previousEnd, KeyRing keyRing) {
-    if (previousEnd == 0) {
-      installer.setOwnCommits(readOwnCommits(keyRing));
-    }
+  void addCommits(Manifest snapshot, SnapshotInstaller installer, KeyRing keyRing) {
+    installer.setOwnCommits(readOwnCommits(keyRing));
     List<MachineId> ownKeys = new ArrayList<>();
     machine.listIdentities().forEach(identity -> ownKeys.add(identity.getId()));
     SnapshotCoverage coverage =
         new SnapshotCoverage(log.getAncestry(), snapshot.getFrontier(), ownKeys);
     try {
-      long start = previousEnd > 0 ? previousEnd : coverage.findPrefixEnd(log.getEnd());
+      long start = coverage.findPrefixEnd(log.getEnd());
       for (long position = start + 1; position <= log.getEnd(); position++) {
         if (!isExcluded.test(position)) {
           LogItem item = log.getItem(position);

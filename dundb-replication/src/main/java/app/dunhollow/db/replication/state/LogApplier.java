@@ -3,7 +3,6 @@ package app.dunhollow.db.replication.state;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.replication.Machine;
@@ -32,7 +31,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +48,8 @@ public final class LogApplier {
   /** Stored instead of a key id for an item that waits for a later release. */
   private static final ByteString UPGRADE_MARKER = ByteString.copyFrom(new byte[1]);
 
-  /** A merge that takes no longer is one store commit, so that no query sees a part of it. */
-  private static final long FIRST_SLICE_MILLIS = 100;
-
   private final GroupId groupId;
   private final MachineId self;
-  private final Clock clock;
   private final ConcurrentCommits concurrentCommits;
 
   private final Predicate<MachineId> isOwnAuthor;
@@ -92,14 +86,6 @@ public final class LogApplier {
 
   private long invalidSnapshotPosition;
 
-  /** The item that a catch-up in slices has reached, or 0. The later ones wait for it. */
-  private long catchUpPosition;
-
-  /** That item's merge, if it is a snapshot that is not merged yet. */
-  private @Nullable SnapshotMerge merge;
-
-  private boolean replaying;
-
   LogApplier(
       GroupId groupId,
       Machine machine,
@@ -115,16 +101,13 @@ public final class LogApplier {
     this.groupId = groupId;
     self = machine.identity().getId();
     isOwnAuthor = machine::hasKey;
-    clock = machine.environment().clock();
     concurrentCommits =
         new ConcurrentCommits(
             log,
             groupId,
             machine,
             this::decryptCommit,
-            position ->
-                isWaitingForUpgrade(position)
-                    || (followsCatchUp(position) && unappliedItems.containsKey(position)),
+            this::isWaitingForUpgrade,
             readFailures::add);
     snapshotApplier = new SnapshotApplier(snapshots, tables, machine.environment().scheduler());
     this.log = log;
@@ -174,7 +157,6 @@ public final class LogApplier {
   public boolean hasAppliedLog() {
     return unappliedItems.size() == laterFormats.countSkippedCommits()
         && !hasUnknownControlRecord
-        && !isCatchingUp()
         && !isSuspended()
         && !gate.isRebuilding();
   }
@@ -226,17 +208,14 @@ public final class LogApplier {
   }
 
   void clearTables() {
-    cancelCatchUp();
     tables.clear();
   }
 
   void clearTablesForReplay() {
-    cancelCatchUp();
     tables.clearForReplay();
   }
 
   void replaceTables(Runnable replay) {
-    cancelCatchUp();
     tables.replaceTables(replay);
   }
 
@@ -270,7 +249,6 @@ public final class LogApplier {
     if (position > laterFormats.getBlockingPosition()) {
       deferItem(position, UPGRADE_MARKER);
     } else if ((invalidSnapshotPosition != 0 && position > invalidSnapshotPosition)
-        || followsCatchUp(position)
         || isRetryDue(keyRing)
         || mayLackDeletion(entry)) {
       // It may depend on a deferred snapshot, with which it will be applied or detached.
@@ -372,10 +350,6 @@ public final class LogApplier {
       deferItem(position, UPGRADE_MARKER);
       return;
     }
-    if (followsCatchUp(position)) {
-      deferItem(position, ByteString.EMPTY);
-      return;
-    }
     if (snapshotApplier.hasUnknownFormat(snapshot, key)) {
       deferUntilUpgrade(snapshot.getManifest(), position);
       return;
@@ -385,76 +359,16 @@ public final class LogApplier {
       invalidSnapshotPosition = invalidSnapshotPosition == 0 ? position : invalidSnapshotPosition;
       return;
     }
-    SnapshotMerge started = snapshotApplier.beginMerge(snapshot, key, concurrentCommits);
-    boolean mayPause = position != DETACHED_POSITION && !replaying && gate.isSynced();
-    long endMillis = clock.getMonotonicMillis() + FIRST_SLICE_MILLIS;
-    if (started == null
-        || started.mergeChunks(
-            log.getEnd(), keyRing, () -> mayPause && clock.getMonotonicMillis() >= endMillis)) {
-      markApplied(position);
-    } else {
-      deferItem(position, ByteString.EMPTY);
-      merge = started;
-      catchUpPosition = position;
-    }
+    markApplied(position);
+    snapshotApplier.mergeSnapshot(
+        snapshot,
+        key,
+        installer -> concurrentCommits.addCommits(snapshot.getManifest(), installer, keyRing));
     drops.readRecords(getMembership.get(), keyRing);
-  }
-
-  /**
-   * Returns whether a snapshot's merge, or the items that have waited for it, need further slices.
-   */
-  public boolean isCatchingUp() {
-    return catchUpPosition != 0;
-  }
-
-  /** Runs the next slice of what {@link #isCatchingUp} reports. */
-  public void continueCatchUp(KeyRing keyRing, BooleanSupplier isSliceOver) {
-    if (isSuspended()) {
-      cancelCatchUp();
-    }
-    if (merge != null) {
-      try {
-        if (merge.mergeChunks(log.getEnd(), keyRing, isSliceOver)) {
-          merge = null;
-          markApplied(catchUpPosition);
-        }
-      } catch (CorruptRecordException e) {
-        merge = null;
-        deferUnreadable(catchUpPosition, e);
-      }
-      drops.readRecords(getMembership.get(), keyRing);
-      return;
-    }
-    while (isCatchingUp() && merge == null) {
-      SortedMap<Long, ByteString> laterItems = unappliedItems.tailMap(catchUpPosition + 1);
-      if (laterItems.isEmpty()) {
-        cancelCatchUp();
-        retryUnapplied(keyRing);
-      } else {
-        catchUpPosition = laterItems.firstKey();
-        applyItem(catchUpPosition, keyRing);
-        if (isSliceOver.getAsBoolean()) {
-          return;
-        }
-      }
-    }
-  }
-
-  private void cancelCatchUp() {
-    merge = null;
-    catchUpPosition = 0;
-  }
-
-  private boolean followsCatchUp(long position) {
-    return isCatchingUp() && position > catchUpPosition;
   }
 
   /** Applies the deferred items that have become applicable. */
   void retryUnapplied(KeyRing keyRing) {
-    if (isCatchingUp()) {
-      // The catch-up ends with a retry.
-      return;
-    }
     awaitedCommitCount = null;
     beginRetry(keyRing);
     for (Map.Entry<Long, ByteString> unapplied : new TreeMap<>(unappliedItems).entrySet()) {
@@ -462,7 +376,6 @@ public final class LogApplier {
           unapplied.getKey() > laterFormats.getBlockingPosition()
               && isWaitingForUpgrade(unapplied.getKey());
       if (!isBlocked
-          && !isCatchingUp()
           && (!isKeyId(unapplied.getValue())
               || keyRing.findKey(unapplied.getValue()) != null
               || !keyRing.isObtainable(unapplied.getValue()))) {
@@ -473,15 +386,9 @@ public final class LogApplier {
 
   /** Rebuilds the cleared tables from every item of the log. */
   void replayLog(KeyRing keyRing) {
-    cancelCatchUp();
     beginRetry(keyRing);
-    replaying = true;
-    try {
-      for (long position = 1; position <= log.getEnd(); position++) {
-        applyItem(position, keyRing);
-      }
-    } finally {
-      replaying = false;
+    for (long position = 1; position <= log.getEnd(); position++) {
+      applyItem(position, keyRing);
     }
   }
 

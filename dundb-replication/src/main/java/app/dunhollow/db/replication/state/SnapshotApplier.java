@@ -8,6 +8,7 @@ import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.snapshot.ChunkPipeline;
 import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -21,13 +22,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The only path by which a snapshot enters the tables: {@link #verifySnapshot}, and then {@link
- * #beginMerge}. An invalid snapshot leaves no row.
+ * #mergeSnapshot}. An invalid snapshot leaves no row.
+ *
+ * <p>A merge into tables with rows is part of one store commit, so no query, local write or restart
+ * sees a part of it. To keep it short, {@link #verifyInSlices} first finds the rows that differ.
  *
  * <p>A merge into empty tables can be undone. There it is the verification, and starts early, so
  * that it overlaps the download.
@@ -41,6 +44,10 @@ public final class SnapshotApplier {
   private @Nullable ChunkPipeline earlyPipeline;
 
   private @Nullable StoredSnapshot verifiedSnapshot;
+
+  /** The verification whose listeners are running. */
+  private @Nullable Verification endedVerification;
+
   private final Map<StoredSnapshot, List<Runnable>> verificationListeners = new HashMap<>(0);
 
   SnapshotApplier(SnapshotStore snapshots, ReplicatedState tables, Scheduler scheduler) {
@@ -104,30 +111,50 @@ public final class SnapshotApplier {
   }
 
   /**
-   * Verifies the completely stored {@code snapshot} in slices, and then runs {@code onEnd}. If it
-   * is valid, {@link #verifySnapshot} needs no time in {@code onEnd}.
+   * Verifies the completely stored {@code snapshot}, one chunk per task, and then runs {@code
+   * onEnd}. If it is valid, {@link #verifySnapshot} needs no time in {@code onEnd}.
+   *
+   * @param preparesMerge whether to compare its rows with the tables, so that a merge in {@code
+   *     onEnd} handles only those that differ
    */
   public void verifyInSlices(
       StoredSnapshot snapshot,
       SymmetricKey key,
+      boolean preparesMerge,
       Executor executor,
-      Supplier<BooleanSupplier> startSlice,
       Runnable onEnd) {
     List<Runnable> listeners =
         verificationListeners.computeIfAbsent(snapshot, unused -> new ArrayList<>());
     listeners.add(onEnd);
     if (listeners.size() == 1) {
-      new Verification(snapshot, key, executor, startSlice).run();
+      new Verification(snapshot, key, preparesMerge, executor).run();
     }
   }
 
-  /** Starts the merge of a verified {@code snapshot}; returns null if it is already installed. */
-  @Nullable SnapshotMerge beginMerge(
-      StoredSnapshot snapshot, SymmetricKey key, ConcurrentCommits concurrentCommits) {
+  /**
+   * Merges a verified {@code snapshot}, unless it is already installed.
+   *
+   * @param addConcurrentCommits gets the installer before the first chunk
+   */
+  void mergeSnapshot(
+      StoredSnapshot snapshot, SymmetricKey key, Consumer<SnapshotInstaller> addConcurrentCommits) {
     verifiedSnapshot = null;
-    return snapshot.getState().getPartlyInstalled()
-        ? null
-        : new SnapshotMerge(snapshot, createPipeline(snapshot, key), concurrentCommits);
+    if (snapshot.getState().getPartlyInstalled()) {
+      return;
+    }
+    ChunkPipeline pipeline = createPipeline(snapshot, key);
+    SnapshotInstaller installer = pipeline.getInstaller();
+    addConcurrentCommits.accept(installer);
+    if (endedVerification != null && endedVerification.snapshot == snapshot) {
+      installer.useComparison(requireNonNull(endedVerification.check));
+    }
+    for (int index = 1; index < snapshot.getManifest().getChunkCount(); index++) {
+      pipeline.installChunk(index);
+    }
+    if (!installer.finish()) {
+      throw StorageException.forFailure(
+          "The merge of a verified snapshot failed: slot=" + snapshot.getSlot(), null);
+    }
   }
 
   /** Removes a partly installed snapshot, whose rows no item of the log accounts for. */
@@ -173,29 +200,27 @@ public final class SnapshotApplier {
   private final class Verification implements Runnable {
     private final StoredSnapshot snapshot;
     private final SymmetricKey key;
+    private final boolean preparesMerge;
     private final Executor executor;
-    private final Supplier<BooleanSupplier> startSlice;
     private final Cancellable retention;
     private @Nullable Iterator<ByteString> chunks;
     private @Nullable SnapshotCheck check;
 
     Verification(
-        StoredSnapshot snapshot,
-        SymmetricKey key,
-        Executor executor,
-        Supplier<BooleanSupplier> startSlice) {
+        StoredSnapshot snapshot, SymmetricKey key, boolean preparesMerge, Executor executor) {
       this.snapshot = snapshot;
       this.key = key;
       this.executor = executor;
-      this.startSlice = startSlice;
+      this.preparesMerge = preparesMerge;
       retention = snapshot.getObjects().retain();
     }
 
     @Override
     public void run() {
       try {
-        if (!snapshot.getObjects().isDeleted() && !checkChunks(startSlice.get())) {
-          executor.execute(this);
+        if (!snapshot.getObjects().isDeleted() && !checkNextChunk()) {
+          // This ends the executor's turn, so a waiting local write runs before the next chunk.
+          scheduler.execute(() -> executor.execute(this));
           return;
         }
       } catch (CorruptRecordException e) {
@@ -203,20 +228,27 @@ public final class SnapshotApplier {
         verifiedSnapshot = null;
       }
       retention.cancel();
-      requireNonNull(verificationListeners.remove(snapshot)).forEach(Runnable::run);
+      endedVerification = isVerified(snapshot) && check != null ? this : null;
+      try {
+        requireNonNull(verificationListeners.remove(snapshot)).forEach(Runnable::run);
+      } finally {
+        endedVerification = null;
+      }
     }
 
     /** Returns whether the verification has ended. */
-    private boolean checkChunks(BooleanSupplier isSliceOver) {
+    private boolean checkNextChunk() {
       if (chunks == null || check == null) {
         chunks = snapshot.readPlaintext(key);
         check = tables.beginSnapshotCheck(chunks.next(), countCommits(snapshot));
       }
-      while (chunks.hasNext()) {
+      if (chunks.hasNext() && preparesMerge) {
+        check.compareChunk(chunks.next());
+      } else if (chunks.hasNext()) {
         check.addChunk(chunks.next());
-        if (chunks.hasNext() && isSliceOver.getAsBoolean()) {
-          return false;
-        }
+      }
+      if (chunks.hasNext()) {
+        return false;
       }
       verifiedSnapshot = check.isValid() ? snapshot : null;
       return true;

@@ -148,7 +148,7 @@ class ReusableSnapshotTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void memberSendsNoDeletedValueWhileItMergesASnapshotInSlices(boolean pullsBacklog) {
+  void memberSendsNoDeletedValueWhileItMergesASnapshot(boolean pullsBacklog) {
     group = new TestGroup(0, 50);
     TestMachine member = group.addMember();
     member.disk.reusesChunks = true;
@@ -163,7 +163,7 @@ class ReusableSnapshotTest {
     member.disk.onInstall =
         () -> {
           member.cpuMillis += 101;
-          // A write between two slices makes the member send its log.
+          // A write makes the member send its log.
           group.scheduler.execute(() -> member.writeRow("written at " + member.cpuMillis));
         };
 

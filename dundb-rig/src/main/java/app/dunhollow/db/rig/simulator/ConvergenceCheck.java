@@ -94,7 +94,8 @@ final class ConvergenceCheck {
       Invariant.TIMELY_CONVERGENCE.check(
           remainingMillis > 0, () -> describeLateHeal(next, computeLimit));
       workload.run();
-      world.scheduler.advanceTime(Math.min(POLL_MILLIS, remainingMillis));
+      world.interruptions.advanceTime(
+          Math.min(POLL_MILLIS, remainingMillis), /* mayCrash= */ false);
       slackMillis = Math.min(slackMillis, Math.max(0, next.limitMillis() - getElapsedMillis()));
     }
     world.trace.logEvent("converged after " + getElapsedMillis() + " ms");

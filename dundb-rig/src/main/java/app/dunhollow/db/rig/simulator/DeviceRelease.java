@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.simulator;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.GroupDatabase;
 import app.dunhollow.db.tables.snapshot.SnapshotEncoder;
@@ -86,6 +87,9 @@ final class DeviceRelease {
           method.getName().equals("openSnapshot") && tables instanceof GroupDatabase database
               ? database.openSnapshot(selectChunkValueBytes())
               : method.invoke(tables, arguments);
+      if (result instanceof SnapshotCheck) {
+        device.world.interruptions.recordVerificationStart(device);
+      }
       return result instanceof SnapshotSource source ? wrapSnapshot(source) : result;
     } catch (InvocationTargetException e) {
       throw requireNonNull(e.getCause());

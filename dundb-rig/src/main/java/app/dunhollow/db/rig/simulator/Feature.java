@@ -79,6 +79,8 @@ public enum Feature {
   NAMED_MIGRATIONS(15),
   /** A snapshot's chunks have one or a few rows, so that later snapshots reuse many. */
   TINY_CHUNKS(75),
+  /** A device writes or crashes while it verifies a snapshot in slices. */
+  INTERRUPTED_CATCH_UP(50),
   /** At the end, an admin deletes the group under faults. */
   DELETION(10);
 

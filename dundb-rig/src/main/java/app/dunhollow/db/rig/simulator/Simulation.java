@@ -76,14 +76,17 @@ public final class Simulation {
   }
 
   private void run() {
+    world.interruptions.setWorkload(rows);
     for (int round = 0; round < world.scenario.roundCount(); round++) {
       int stepCount = choices.drawInt(5, 20) + world.scenario.deviceCount();
       for (int step = 0; step < stepCount; step++) {
-        world.scheduler.advanceTime(choices.drawLogUniform(MAX_STEP_MILLIS));
+        world.interruptions.advanceTime(
+            choices.drawLogUniform(MAX_STEP_MILLIS), /* mayCrash= */ true);
         runStep();
         features.runStep();
       }
-      world.scheduler.advanceTime(choices.drawLogUniform(MAX_OUTAGE_MILLIS));
+      world.interruptions.advanceTime(
+          choices.drawLogUniform(MAX_OUTAGE_MILLIS), /* mayCrash= */ true);
       if (round == world.scenario.roundCount() - 1) {
         world.scheduler.advanceTime(world.scenario.extraOutageMillis());
       }
@@ -96,6 +99,7 @@ public final class Simulation {
     world.releases.finishRollout();
     faults.heal(/* fullNetworkPercent= */ 100, /* machinePercent= */ 100);
     new ConvergenceCheck(world).awaitWithinBudget(() -> {});
+    world.interruptions.setWorkload(null);
     new QuiescenceCheck(world).waitUntilQuiet();
     world.groups.forEach(FinalCheck::confirmDevicesAndCheck);
     features.runFinalScenarios();

@@ -31,6 +31,7 @@ final class World {
   final Trace trace;
   final MixedReleases releases;
   final PacketFaults packetFaults = new PacketFaults(this);
+  final CatchUpInterruptions interruptions = new CatchUpInterruptions(this);
   final Path directory;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final List<SimulatedDevice> devices = new ArrayList<>();

@@ -1,5 +1,9 @@
 package app.dunhollow.db.tables.snapshot;
 
+import app.dunhollow.db.core.state.SnapshotCheck;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +11,17 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotInstallation {
   private @Nullable SnapshotMerger merger;
   private volatile Set<String> completeTableNames = Set.of();
+
+  /** Counts the events that take rows back, which makes an earlier comparison unusable. */
+  private long resetCount;
+
+  /** Starts the verification of the snapshot whose first chunk is {@code headerChunk}. */
+  public SnapshotCheck beginCheck(
+      TableStore store, ByteString headerChunk, BigInteger commitCount) {
+    long initialResetCount = resetCount;
+    return new SnapshotComparison(
+        store, headerChunk, commitCount, () -> resetCount == initialResetCount);
+  }
 
   /** Returns {@code newMerger}. */
   public SnapshotMerger startMerge(SnapshotMerger newMerger) {
@@ -35,10 +50,12 @@ public final class SnapshotInstallation {
   }
 
   public void handleRollback() {
+    resetCount++;
     merger = null;
   }
 
   public void handleClearedTables() {
+    resetCount++;
     merger = null;
     completeTableNames = Set.of();
   }

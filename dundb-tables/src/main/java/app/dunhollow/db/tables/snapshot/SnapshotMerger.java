@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.Merger;
@@ -13,6 +14,7 @@ import app.dunhollow.db.tables.merge.SnapshotCausality;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.snapshot.ChunkDecoder.DecodedSegment;
+import app.dunhollow.db.tables.snapshot.SnapshotComparison.ComparedChunk;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.InstallProgress;
 import app.dunhollow.db.tables.snapshot.format.TableManifest;
@@ -47,6 +49,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
   /** Null if the header is invalid. */
   private @Nullable SnapshotVerifier verifier;
 
+  private @Nullable SnapshotComparison comparison;
   private Runnable recordMarkedConflicts = () -> {};
   private boolean invalid;
 
@@ -86,6 +89,17 @@ public final class SnapshotMerger implements SnapshotInstaller {
   }
 
   @Override
+  public void useComparison(SnapshotCheck check) {
+    comparison = check instanceof SnapshotComparison own && own.isUsable() ? own : null;
+  }
+
+  @Override
+  public @Nullable Runnable findComparedChunk(int chunkIndex) {
+    ComparedChunk chunk = comparison == null ? null : comparison.findChunk(chunkIndex);
+    return chunk == null ? null : () -> mergeComparedChunk(chunkIndex, chunk);
+  }
+
+  @Override
   public void installChunk(int chunkIndex, ByteString chunk) {
     decodeChunk(chunkIndex, chunk).run();
   }
@@ -116,6 +130,22 @@ public final class SnapshotMerger implements SnapshotInstaller {
     } catch (MalformedDataException e) {
       reportInvalid(chunkIndex, e);
     }
+    store.updateDroppedTables();
+  }
+
+  /** Stores no progress, because such a merge ends in the transaction in which it began. */
+  private void mergeComparedChunk(int chunkIndex, ComparedChunk chunk) {
+    if (invalid || chunkIndex != progress.getChunkIndex() + 1) {
+      return;
+    }
+    markUncommitted.run();
+    try {
+      chunk.differences().forEach(segment -> mergeSegment(segment.tableId(), segment));
+    } catch (MalformedDataException e) {
+      reportInvalid(chunkIndex, e);
+    }
+    boolean initial = progress.getInitial();
+    progress.clear().mergeFrom(chunk.progress()).setInitial(initial);
     store.updateDroppedTables();
   }
 

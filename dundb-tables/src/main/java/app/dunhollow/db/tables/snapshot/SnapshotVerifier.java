@@ -72,15 +72,9 @@ public final class SnapshotVerifier {
   /** Returns whether {@link SnapshotMerger} would accept {@code chunks}, header first. */
   public static boolean isValid(
       TableStore store, Iterator<ByteString> chunks, BigInteger commitCount) {
-    SnapshotCheck check = beginCheck(store, chunks.next(), commitCount);
+    SnapshotCheck check = new SnapshotComparison(store, chunks.next(), commitCount, () -> false);
     chunks.forEachRemaining(check::addChunk);
     return check.isValid();
-  }
-
-  /** Like {@link #isValid}, for the snapshot that starts with {@code headerChunk}. */
-  public static SnapshotCheck beginCheck(
-      TableStore store, ByteString headerChunk, BigInteger commitCount) {
-    return new Check(store, headerChunk, commitCount);
   }
 
   HeaderBody getHeader() {
@@ -159,36 +153,6 @@ public final class SnapshotVerifier {
               && progress.getDigest() == manifest.getDigest(),
           "Rows do not match the count and digest of their table's manifest");
       progress.setCompleteTableCount(index + 1).clearRowCount().clearDigest();
-    }
-  }
-
-  private static final class Check implements SnapshotCheck {
-    /** Null once the snapshot has proved invalid. */
-    private @Nullable SnapshotVerifier verifier;
-
-    Check(TableStore store, ByteString headerChunk, BigInteger commitCount) {
-      try {
-        verifier =
-            new SnapshotVerifier(store, headerChunk, commitCount, InstallProgress.newBuilder());
-      } catch (MalformedDataException | InvalidSqlException e) {
-        verifier = null;
-      }
-    }
-
-    @Override
-    public void addChunk(ByteString chunk) {
-      try {
-        if (verifier != null) {
-          verifier.addChunk(verifier.decodeChunk(chunk), (tableId, segment) -> {});
-        }
-      } catch (MalformedDataException e) {
-        verifier = null;
-      }
-    }
-
-    @Override
-    public boolean isValid() {
-      return verifier != null && verifier.isComplete();
     }
   }
 }

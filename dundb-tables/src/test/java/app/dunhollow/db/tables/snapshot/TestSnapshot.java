@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.TestDevice;
@@ -37,11 +38,28 @@ public record TestSnapshot(List<ByteString> chunks) {
 
   /** {@code prepare} names the commits of {@code device} that the snapshot lacks. */
   public boolean installInto(TestDevice device, Consumer<SnapshotInstaller> prepare) {
+    return installInto(device, compareWith(device), prepare);
+  }
+
+  SnapshotCheck compareWith(TestDevice device) {
+    SnapshotCheck check = device.database.beginSnapshotCheck(chunks.get(0), BigInteger.ZERO);
+    chunks.subList(1, chunks.size()).forEach(check::compareChunk);
+    return check;
+  }
+
+  /** Merges in full the chunks that {@code check} has not compared. */
+  boolean installInto(TestDevice device, SnapshotCheck check, Consumer<SnapshotInstaller> prepare) {
     boolean valid = device.database.isValidSnapshot(chunks.iterator(), BigInteger.ZERO);
     SnapshotInstaller installer = device.database.beginSnapshot(chunks.get(0), BigInteger.ZERO);
     prepare.accept(installer);
+    installer.useComparison(check);
     for (int index = 1; index < chunks.size(); index++) {
-      installer.installChunk(index, chunks.get(index));
+      Runnable comparedMerge = installer.findComparedChunk(index);
+      if (comparedMerge == null) {
+        installer.installChunk(index, chunks.get(index));
+      } else {
+        comparedMerge.run();
+      }
     }
     boolean complete = installer.finish();
     device.database.commit(new TreeMap<>(Bytes.ORDER));
