@@ -25,21 +25,19 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A group's valid {@link HeadRecord} and its log. Confined to the group's executor. */
 record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
-  /** Authenticated entries, and the writers that they admit. */
-  record Additions(List<Entry> entries, List<MachineId> admittedDevices) {}
+  /** Authenticated entries, and the head record with the members that they admit. */
+  record Additions(List<Entry> entries, HeadRecord record) {}
 
   /** Returns null unless {@code groupStore}, which {@code store} wraps, has a valid record. */
   static @Nullable GroupHead load(GroupId groupId, RecordStore store, HostedStore groupStore) {
     groupStore.prefetchRecords(RecordType.HEAD, RecordType.CONTROL);
     try {
       HeadRecord record = store.getMessageOrEmpty(RecordType.HEAD.createKey(), HeadRecord.parser());
-      if (record.getLogEnd() == 0) {
+      if (record.getNextSequence() == 0) {
         return null;
       }
       GroupHead head = new GroupHead(groupId, record, new EntryLog(store));
@@ -60,7 +58,7 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   }
 
   boolean isWriter(MachineId device) {
-    return Collections.binarySearch(record.getWritersList(), device.bytes(), Bytes.ORDER) >= 0;
+    return isWriter(record, device);
   }
 
   boolean isMember(MachineId device) {
@@ -86,7 +84,7 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
     Ancestry ancestry = log.getAncestry();
     List<Entry> entries = new ArrayList<>(serializedEntries.size());
     Map<ChainId, List<EntryId>> tips = new HashMap<>();
-    List<MachineId> admittedDevices = new ArrayList<>(0);
+    HeadRecord newRecord = record;
     long remainingBytes = getRemainingQuotaBytes();
     try {
       for (ByteString bytes : serializedEntries) {
@@ -96,14 +94,12 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
           ChainId chain = entry.getId().chain();
           List<EntryId> parents = tips.computeIfAbsent(chain, ancestry::getTips);
           remainingBytes -= bytes.size();
-          MachineId admitted =
+          OrdinaryAdmissions.NewMember admitted =
               entry.isControl() && entry.getAuthor().equals(admitter)
-                  ? OrdinaryAdmissions.findAdmittedDevice(
-                      groupId, entry.getPayload(), record.getInvitationsList())
+                  ? OrdinaryAdmissions.findNewMember(groupId, entry.getPayload(), newRecord)
                   : null;
           boolean ordinaryCommit =
-              entry.getKind() == Entry.KIND_COMMIT
-                  && (isWriter(entry.getAuthor()) || admittedDevices.contains(entry.getAuthor()));
+              entry.getKind() == Entry.KIND_COMMIT && isWriter(newRecord, entry.getAuthor());
           if ((admitted == null && !ordinaryCommit)
               || parents.size() > 1
               || !parents.equals(entry.getParents())
@@ -112,12 +108,12 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
           }
           tips.put(chain, List.of(entry.getId()));
           if (admitted != null) {
-            admittedDevices.add(admitted);
+            newRecord = OrdinaryAdmissions.addMember(newRecord, admitted);
           }
         }
       }
       EntryValidator.verifySignatures(entries, ancestry, fromHost, scheduler);
-      return new Additions(entries, admittedDevices);
+      return new Additions(entries, newRecord);
     } catch (RefusedInputException e) {
       return null;
     }
@@ -128,20 +124,13 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
    */
   GroupHead appendEntries(Additions additions, RecordStore store) {
     appendNewEntries(additions.entries());
-    if (additions.admittedDevices().isEmpty()) {
+    if (additions.record().getNextSequence() == record.getNextSequence()) {
       return this;
     }
-    Set<ByteString> writers = new TreeSet<>(Bytes.ORDER);
-    writers.addAll(record.getWritersList());
-    additions.admittedDevices().forEach(device -> writers.add(device.bytes()));
     HeadRecord newRecord =
-        record.toBuilder()
+        additions.record().toBuilder()
             .setLogEnd(log.getEnd())
             .setControlBytes(log.getControlBytes())
-            .clearWriters()
-            .addAllWriters(writers)
-            .setHasUnresolvedAdmission(true)
-            .setDevicesNeedEngine(true)
             .build();
     store.putMessage(RecordType.HEAD.createKey(), newRecord);
     return new GroupHead(groupId, newRecord, log);
@@ -165,6 +154,10 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
             record.getRequirement(),
             log.getAncestry().getLastId(entry.getBranch()).chain(),
             entry.getSequence());
+  }
+
+  private static boolean isWriter(HeadRecord record, MachineId device) {
+    return Collections.binarySearch(record.getWritersList(), device.bytes(), Bytes.ORDER) >= 0;
   }
 
   private boolean matchesLog() {

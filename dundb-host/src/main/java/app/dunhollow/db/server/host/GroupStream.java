@@ -22,6 +22,7 @@ final class GroupStream implements StreamListener {
   private @Nullable Channel channel;
   private boolean confirmed;
   private boolean stalled;
+  private boolean suspected;
 
   GroupStream(HostedGroup group, PeerStream stream) {
     this.group = group;
@@ -49,6 +50,11 @@ final class GroupStream implements StreamListener {
 
   boolean isResponsive() {
     return confirmed && !stalled;
+  }
+
+  /** Returns whether the peer of a joiner's {@link HeadSession} has stopped answering. */
+  boolean isSuspected() {
+    return suspected;
   }
 
   /** Returns whether the engine has closed this stream. */
@@ -101,10 +107,18 @@ final class GroupStream implements StreamListener {
   }
 
   @Override
-  public void onSuspicionChanged(boolean suspected) {
+  public void onSuspicionChanged(boolean newSuspected) {
     queueEvent(
-        target -> target.onSuspicionChanged(suspected),
-        suspected ? group::closeSession : headSession -> {});
+        target -> target.onSuspicionChanged(newSuspected),
+        headSession -> {
+          suspected = newSuspected;
+          // As in the engine, a join outlasts an outage.
+          if (suspected && !headSession.isJoining()) {
+            group.closeSession(headSession);
+          } else {
+            group.handleLivenessChange();
+          }
+        });
   }
 
   @Override

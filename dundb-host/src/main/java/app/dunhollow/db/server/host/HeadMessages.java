@@ -1,5 +1,8 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.replication.membership.wire.JoinProof;
+import app.dunhollow.db.replication.proto.JoinRequest;
+import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import com.google.protobuf.ByteString;
@@ -38,6 +41,40 @@ final class HeadMessages {
                 .clearSnapshotWeight()
                 .clearLogEnd()
                 .clearMeanEntryBytes());
+  }
+
+  /** Returns an empty proof if {@code bytes} is malformed. */
+  static JoinProof parseProof(ByteString bytes) {
+    try {
+      return JoinProof.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      return JoinProof.getDefaultInstance();
+    }
+  }
+
+  /** Returns whether {@code message} is the request of a joiner that holds nothing of the group. */
+  static boolean isOrdinaryJoin(SyncMessage message) {
+    JoinRequest request = message.getJoinRequest();
+    LogSummary summary = request.getSummary();
+    return summary.getComplete()
+        && summary.getLogEnd().getSerializedSize() == 0
+        && isEmpty(clearSideFields(message).clearJoinRequest().clearFeatures())
+        && isEmpty(request.toBuilder().clearProof().clearAddresses().clearSummary())
+        && isEmpty(summary.toBuilder().clearComplete().clearLogEnd())
+        && isEmpty(parseProof(request.getProof()).toBuilder().clearInvitationId().clearSignature());
+  }
+
+  /** Returns whether {@code message} only ends a transfer, of which the head keeps no state. */
+  static boolean isTransferEnd(SyncMessage message) {
+    return message.getObjectRequest().getFinished()
+        && isEmpty(clearSideFields(message).clearObjectRequest());
+  }
+
+  /** Returns whether {@code message} only announces the route of a session that stays needed. */
+  static boolean isRouteChange(SyncMessage message) {
+    return message.getState().getRoute().getNeeded()
+        && isEmpty(clearSideFields(message).clearState())
+        && isEmpty(message.getState().toBuilder().clearRoute());
   }
 
   /** Also accepts a message without a kind, which has an exchange number or the time. */

@@ -27,4 +27,15 @@ public interface HeadObserver {
       SyncMessage opening,
       SessionState state,
       List<ByteString> entries) {}
+
+  /**
+   * The host has admitted {@code device}, and will send {@code answer} after its next commit. The
+   * store holds the log up to, but without, that admission.
+   */
+  default void onJoin(
+      GroupId groupId,
+      MachineId device,
+      SyncMessage request,
+      long clockOffsetMillis,
+      List<SyncMessage.Builder> answer) {}
 }

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.engine.GroupHandover;
+import app.dunhollow.db.replication.join.FanOutPacer;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
@@ -65,6 +66,12 @@ final class HeadReplica {
   private boolean forwardingDue;
   private boolean snapshotDue;
   private int deviceCount;
+
+  /** Null unless a device has joined recently. */
+  private @Nullable FanOutPacer pacer;
+
+  /** When the entries that {@link #pacer} holds back are due, or {@link Long#MAX_VALUE}. */
+  private long fanOutMillis = Long.MAX_VALUE;
 
   HeadReplica(
       Machine machine,
@@ -123,20 +130,26 @@ final class HeadReplica {
         || (listVersion == policy.getHostList().getVersion() && isFleetInSync());
   }
 
-  boolean tryAccept(GroupStream stream, OpeningMessage opening) {
+  boolean tryAccept(GroupStream stream, OpeningMessage opening, HeadObserver observer) {
     SyncMessage message = HeadMessages.parseMessage(opening.message());
     if (opening.version() != OpeningMessage.PROTOCOL_VERSION
         || message == null
-        || !HeadMessages.isOrdinaryOpening(message)
+        || !(message.hasJoinRequest()
+            ? HeadMessages.isOrdinaryJoin(message)
+            : HeadMessages.isOrdinaryOpening(message))
         || !canContinue()
         || !isFleetInSync()
         || !hasCaughtUp()) {
       return false;
     }
     GroupHead loaded = loadHead();
-    if (loaded == null
-        || loaded.record().getDevicesNeedEngine()
-        || !loaded.isMember(stream.getStream().getPeer())
+    if (loaded == null || loaded.record().getDevicesNeedEngine()) {
+      return false;
+    }
+    if (message.hasJoinRequest()) {
+      return tryAdmit(stream, message, loaded, observer);
+    }
+    if (!loaded.isMember(stream.getStream().getPeer())
         || !loaded.log().hasPrefix(message.getState().getSummary().getCursor())) {
       return false;
     }
@@ -144,6 +157,31 @@ final class HeadReplica {
         stream,
         stream.createHandover(Route.getDefaultInstance(), message, null, /* answered= */ false),
         loaded);
+    return true;
+  }
+
+  private boolean tryAdmit(
+      GroupStream stream, SyncMessage request, GroupHead loaded, HeadObserver observer) {
+    MachineId device = stream.getStream().getPeer();
+    Long offsetMillis = policy.findClockOffsetMillis();
+    if (offsetMillis == null || policy.getHostList().containsHost(device)) {
+      return false;
+    }
+    boolean wasDurable = loaded.log().isDurable();
+    HeadJoin join = HeadJoin.tryAdmit(loaded, getStore(), machine, device, request, offsetMillis);
+    if (join == null) {
+      return false;
+    }
+    if (wasDurable) {
+      observer.onJoin(groupId, device, request, offsetMillis, join.messages());
+    }
+    updateHead(join.head());
+    forwardingDue = true;
+    if (pacer == null) {
+      pacer = new FanOutPacer(machine.environment().clock());
+    }
+    pacer.recordJoin(device);
+    registerSession(HeadSession.forJoin(stream, machine, join));
     return true;
   }
 
@@ -181,7 +219,7 @@ final class HeadReplica {
           loaded.validateEntries(
               append.getEntriesList(),
               /* fromHost= */ true,
-              sessions.isEmpty() ? host : null,
+              /* admitter= */ host,
               machine.environment().scheduler());
       if (additions == null
           || !loaded
@@ -191,7 +229,7 @@ final class HeadReplica {
               .equals(append.getFrontierHash())) {
         return false;
       }
-      head = loaded.appendEntries(additions, getStore());
+      updateHead(loaded.appendEntries(additions, getStore()));
     } catch (CorruptRecordException e) {
       return false;
     }
@@ -239,17 +277,34 @@ final class HeadReplica {
     }
     Route route = sessions.isEmpty() ? Route.getDefaultInstance() : createRoute();
     Route listingRoute = listsConnectedPeers() ? addConnectedPeers(route) : route;
+    fanOutMillis = Long.MAX_VALUE;
+    boolean holdsFanOut =
+        pacer != null && head != null && !pacer.tryRelease(head.log(), this::pollFanOutDeadline);
     for (HeadSession session : sessions) {
       try {
         served =
             served
                 && session.trySend(
-                    head, session.needsConnectedPeers() ? listingRoute : route, policy, observer);
+                    holdsFanOut && session.canHoldFanOut() ? null : head,
+                    session.needsConnectedPeers() ? listingRoute : route,
+                    policy,
+                    observer);
       } catch (CorruptRecordException e) {
         served = false;
       }
     }
     return served && !forwarder.hasFailed();
+  }
+
+  /** Returns when another pass must send the entries that the latest one has held back. */
+  long getFanOutMillis() {
+    return fanOutMillis;
+  }
+
+  private boolean pollFanOutDeadline(long deadlineMillis) {
+    boolean passed = machine.environment().clock().getMonotonicMillis() >= deadlineMillis;
+    fanOutMillis = passed ? Long.MAX_VALUE : deadlineMillis;
+    return passed;
   }
 
   /** Returns whether a connected writer should be asked for a snapshot after a pause. */
@@ -261,10 +316,15 @@ final class HeadReplica {
   void unloadHead() {
     head = null;
     store = null;
+    fanOutMillis = Long.MAX_VALUE;
+    if (pacer != null && !pacer.hasRecentJoin()) {
+      pacer = null;
+    }
   }
 
   /** Ends every session without closing its stream. Call it directly after {@link #finishPass}. */
   void handOver(BiConsumer<GroupStream, SessionHandover> engine) {
+    sessions.stream().filter(each -> each.getStream().isSuspected()).forEach(this::closeSession);
     List<HeadSession> handedOver = List.copyOf(sessions);
     sessions.clear();
     unloadHead();
@@ -319,7 +379,11 @@ final class HeadReplica {
     return HostTopology.addConnectedPeers(
         route,
         sessions.stream()
-            .filter(session -> session.getStream().isResponsive())
+            .filter(
+                session ->
+                    session.isJoining()
+                        ? !session.getStream().isSuspected()
+                        : session.getStream().isResponsive())
             .map(HeadSession::getPeer));
   }
 
@@ -349,8 +413,11 @@ final class HeadReplica {
     } catch (CorruptRecordException e) {
       cursor = CursorRecord.getDefaultInstance();
     }
-    HeadSession session = new HeadSession(stream, machine, handover, cursor, loaded);
-    stream.setSession(session);
+    return registerSession(new HeadSession(stream, machine, handover, cursor, loaded));
+  }
+
+  private HeadSession registerSession(HeadSession session) {
+    session.getStream().setSession(session);
     sessions.add(session);
     return session;
   }
@@ -368,11 +435,15 @@ final class HeadReplica {
   }
 
   private GroupHead setHead(GroupHead newHead) {
-    head = newHead;
+    updateHead(newHead);
     listVersion = newHead.record().getListVersion();
     passedLogEnd = newHead.log().getEnd();
-    deviceCount = newHead.record().getWritersCount() + newHead.record().getReadersCount();
     return newHead;
+  }
+
+  private void updateHead(GroupHead newHead) {
+    head = newHead;
+    deviceCount = newHead.record().getWritersCount() + newHead.record().getReadersCount();
   }
 
   private RecordStore getStore() {

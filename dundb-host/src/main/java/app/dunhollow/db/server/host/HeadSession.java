@@ -27,6 +27,7 @@ import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.session.LogSummaries;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,9 @@ final class HeadSession {
   /** A larger backlog needs the engine's flow control. */
   private static final int MAX_BATCH_BYTES = 32 * 1024;
 
+  /** Covers the entries that the {@code FanOutPacer} holds back while a classroom joins. */
+  private static final int MAX_FAN_OUT_BYTES = 128 * 1024;
+
   private static final int MAX_AWAITED_BATCH_COUNT = 1_024;
 
   /** The device's log up to {@code peerPosition} is within this host's up to {@code localEnd}. */
@@ -49,7 +53,7 @@ final class HeadSession {
 
   private final GroupStream stream;
   private final Machine machine;
-  private final Route route;
+  private Route route;
   private final FeatureSet features;
   private final boolean writer;
   private final ExchangeReplies exchanges;
@@ -58,6 +62,12 @@ final class HeadSession {
 
   /** Null once it is answered. */
   private @Nullable SyncMessage opening;
+
+  /** Null unless a join has been accepted, and not yet answered. */
+  private @Nullable HeadJoin join;
+
+  /** The end of the log at the admission of a joiner, until that has confirmed it; else 0. */
+  private long joinTargetPosition;
 
   /** The device holds, or will receive, this prefix of the log. */
   private LogPosition sentPrefix;
@@ -112,6 +122,39 @@ final class HeadSession {
     }
   }
 
+  /** Starts the session of a joiner. */
+  static HeadSession forJoin(GroupStream stream, Machine machine, HeadJoin join) {
+    EntryLog log = join.head().log();
+    SyncMessage opening =
+        SessionHandover.createOpening(
+            SyncSession.ACTIVE_ROUTE,
+            log.getPrefix(),
+            /* confirmedPosition= */ 0,
+            new FeatureSet(join.request().getFeatures()),
+            /* exchangeNumber= */ 0);
+    HeadSession session =
+        new HeadSession(
+            stream,
+            machine,
+            stream.createHandover(Route.getDefaultInstance(), opening, null, /* answered= */ true),
+            CursorRecord.getDefaultInstance(),
+            join.head());
+    session.handleSideFields(join.request());
+    session.join = join;
+    session.joinTargetPosition = log.getEnd();
+    return session;
+  }
+
+  /** Returns whether the device is a joiner that has not yet confirmed what it was sent. */
+  boolean isJoining() {
+    return joinTargetPosition > 0;
+  }
+
+  /** Returns whether the new entries can wait for this device while others are joining. */
+  boolean canHoldFanOut() {
+    return opening == null && !isJoining() && !batchOwed && !exchanges.isReplyOwed();
+  }
+
   MachineId getPeer() {
     return stream.getStream().getPeer();
   }
@@ -146,9 +189,21 @@ final class HeadSession {
   }
 
   boolean tryHandle(SyncMessage message, @Nullable GroupHead head) {
+    if (opening != null || join != null) {
+      return false;
+    }
+    if (HeadMessages.isTransferEnd(message)) {
+      handleSideFields(message);
+      return true;
+    }
+    if (HeadMessages.isRouteChange(message)
+        && message.getState().getRoute().getActive() == route.getActive()) {
+      handleSideFields(message);
+      route = message.getState().getRoute();
+      return true;
+    }
     Batch batch = message.getBatch();
-    if (opening != null
-        || !route.getActive()
+    if (!route.getActive()
         || !HeadMessages.isOrdinaryBatch(message)
         || Long.compareUnsigned(batch.getStoredPosition(), sentPrefix.getPosition()) > 0
         || awaitedBatches.size() == MAX_AWAITED_BATCH_COUNT
@@ -173,6 +228,9 @@ final class HeadSession {
   /** Sends what is due. The log must be durable; without {@code head}, it has not changed. */
   boolean trySend(
       @Nullable GroupHead head, Route newHostRoute, HostPolicy policy, HeadObserver observer) {
+    if (join != null) {
+      answerJoin(join.messages());
+    }
     if (!newHostRoute.equals(hostRoute)) {
       hostRoute = newHostRoute;
       if (opening == null) {
@@ -220,6 +278,10 @@ final class HeadSession {
   }
 
   SessionHandover createHandover() {
+    if (join != null) {
+      // The engine finds the admission, and serves the request as that of a member.
+      return stream.createHandover(hostRoute, join.request(), null, /* answered= */ false);
+    }
     return stream.createHandover(
         hostRoute,
         opening != null
@@ -230,6 +292,17 @@ final class HeadSession {
             ? null
             : lastBatch.toBuilder().setConfirmationRequested(awaitsMajority() || batchOwed).build(),
         opening == null);
+  }
+
+  private void answerJoin(List<SyncMessage.Builder> messages) {
+    join = null;
+    stream.getStream().markAuthorized();
+    messages.get(0).setFeatures(machine.features().bits());
+    SyncMessage.Builder last = messages.get(messages.size() - 1);
+    Batch.Builder lastBatch = last.getBatch().toBuilder();
+    exchanges.addReply(lastBatch);
+    last.setBatch(lastBatch);
+    messages.forEach(this::sendMessage);
   }
 
   private void handleSideFields(SyncMessage message) {
@@ -263,6 +336,9 @@ final class HeadSession {
    */
   private void recordBatch(Batch batch, long logEnd) {
     lastBatch = batch.toBuilder().clearEntries().clearAssumed().build();
+    if (batch.getStoredPosition() >= joinTargetPosition) {
+      joinTargetPosition = 0;
+    }
     CursorRecord advanced = PeerCursors.advanceCursor(cursor, batch);
     if (features.getAllowedLevel() < FeatureSet.LATEST_LEVEL) {
       advanced = DeviceSightings.addSighting(advanced, machine.confirmedClock(), 0);
@@ -298,7 +374,8 @@ final class HeadSession {
     if (position == log.getEnd()) {
       return true;
     }
-    for (LogItem item : log.readItems(position + 1, MAX_BATCH_BYTES)) {
+    for (LogItem item :
+        log.readItems(position + 1, opening == null ? MAX_FAN_OUT_BYTES : MAX_BATCH_BYTES)) {
       if (coverage == null || !coverage.containsItem(item)) {
         if (!head.isSendable(item)) {
           return false;

@@ -78,6 +78,7 @@ final class HostedGroup implements ReplicaListener {
   private long lastUseMillis;
 
   private long lastSaveMillis;
+  private long scheduledFanOutMillis = Long.MAX_VALUE;
 
   /** Whether an import holds the executor until its flush. Any thread. */
   volatile boolean locked;
@@ -138,7 +139,7 @@ final class HostedGroup implements ReplicaListener {
         tryExecute(
             () ->
                 dispatchEvent(
-                    () -> head.tryAccept(stream, opening),
+                    () -> head.tryAccept(stream, opening, owner.getHeadObserver()),
                     () -> addEngineStream(stream, replica.attachStream(peerStream, opening))));
     return queued ? stream : null;
   }
@@ -288,7 +289,20 @@ final class HostedGroup implements ReplicaListener {
   }
 
   private boolean finishHeadPass() {
-    return head.finishPass(owner.getHeadObserver());
+    boolean served = head.finishPass(owner.getHeadObserver());
+    long dueMillis = head.getFanOutMillis();
+    if (dueMillis != Long.MAX_VALUE && dueMillis != scheduledFanOutMillis) {
+      scheduledFanOutMillis = dueMillis;
+      replica.getExecutor().schedule(dueMillis - clock.getMonotonicMillis(), this::releaseFanOut);
+    }
+    return served;
+  }
+
+  private void releaseFanOut() {
+    scheduledFanOutMillis = Long.MAX_VALUE;
+    if (head.getFanOutMillis() != Long.MAX_VALUE) {
+      requestPass();
+    }
   }
 
   private void startEngine() {
@@ -398,7 +412,7 @@ final class HostedGroup implements ReplicaListener {
     commitHeadIf(
         head.saveCursors(),
         () -> {
-          if (forwarder.isPending()) {
+          if (forwarder.isPending() || head.getFanOutMillis() != Long.MAX_VALUE) {
             requestPass();
           } else if (quiet) {
             head.unloadHead();

@@ -7,11 +7,15 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +67,7 @@ class HeadReplicaTest {
   void sessionContinuesInTheEngineAndBackWithoutAReconnect() {
     double reconnectCount = countReconnects();
 
+    founder.createInvitation(InvitationOptions.DEFAULT);
     VirtualDevice joiner = founder.startJoiner().awaitWritable();
     member.writeText("second");
     fleet.scheduler.advanceTime(20_000);
@@ -76,18 +81,89 @@ class HeadReplicaTest {
   }
 
   @Test
-  void joinLoadsTheEngineOnOneHostAndAnotherThenServesTheJoiner() {
+  void joinLoadsNoEngineAndAnotherOwnerThenServesTheJoiner() {
     double loadCount = countEngineLoads();
     VirtualDevice joiner = founder.startJoiner().awaitWritable();
     joiner.writeText("second");
     joiner.awaitReplicated();
     fleet.awaitSettled(List.of(founder));
-    assertThat(countEngineLoads()).isEqualTo(loadCount + 1);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
 
     fleet.listOwners(founder.groupId).get(0).kill();
     joiner.writeText("third");
 
     fleet.waitUntil(() -> member.texts.contains("third"));
+  }
+
+  @Test
+  void joinWithASnapshotAndATailLoadsNoEngine() {
+    founder.writeText("x".repeat(40_000));
+    fleet.scheduler.advanceTime(80_000);
+    member.writeText("after the snapshot");
+    fleet.scheduler.advanceTime(20_000);
+    double loadCount = countEngineLoads();
+
+    VirtualDevice joiner = founder.startJoiner().awaitWritable();
+    assertThat(joiner.texts).isEqualTo(founder.texts);
+    joiner.writeText("first write");
+    joiner.awaitReplicated();
+    fleet.scheduler.advanceTime(20_000);
+
+    assertThat(member.texts).contains("first write");
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
+  void classroomLoadsNoEngineAndEveryMemberGetsEachFirstWrite() {
+    double loadCount = countEngineLoads();
+    List<VirtualDevice> joiners = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      VirtualDevice joiner = founder.startJoiner().awaitWritable();
+      joiner.writeText("joiner " + index);
+      joiners.add(joiner);
+    }
+    fleet.scheduler.advanceTime(800);
+
+    assertThat(founder.texts).hasSize(41);
+    assertThat(joiners).allMatch(joiner -> joiner.texts.equals(founder.texts));
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
+  void expiredInvitationAdmitsNobodyByTheHeadRecord() {
+    founder.createInvitation(new InvitationOptions(Role.WRITER, 30_000, 0, false));
+    fleet.scheduler.advanceTime(5_000);
+    founder.stop();
+    member.stop();
+    fleet.scheduler.advanceTime(40_000);
+    ByteString digest = fleet.hosts.get(0).storage.findDigest(founder.groupId);
+
+    VirtualDevice joiner = founder.startJoiner();
+    fleet.scheduler.advanceTime(10_000);
+
+    assertThat(joiner.replica.getStatus().lastError().code()).isEqualTo("INVITATION_EXPIRED");
+    assertThat(fleet.hosts)
+        .allMatch(host -> digest.equals(host.storage.findDigest(founder.groupId)));
+  }
+
+  @Test
+  void readerThatJoinedByTheHeadRecordIsListedAsAReaderOnEveryOwner() {
+    founder.createInvitation(new InvitationOptions(Role.READER, 600_000, 0, false));
+    fleet.scheduler.advanceTime(20_000);
+    double loadCount = countEngineLoads();
+
+    VirtualDevice reader = founder.startJoiner();
+    fleet.scheduler.advanceTime(20_000);
+
+    assertThat(reader.texts).containsExactly("first");
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+    for (VirtualHost host : fleet.hosts) {
+      assertThat(
+              new RecordStore(getStore(host))
+                  .getMessage(HEAD_KEY, HeadRecord.parser())
+                  .getReadersList())
+          .containsExactly(reader.key.getId().bytes());
+    }
   }
 
   @Test

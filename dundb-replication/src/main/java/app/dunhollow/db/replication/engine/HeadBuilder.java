@@ -1,24 +1,25 @@
 package app.dunhollow.db.replication.engine;
 
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.maintenance.SnapshotBuildTimer;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.OrdinaryAdmissions;
-import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
+import app.dunhollow.db.replication.proto.HeadInvitation;
 import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.quota.HostQuota;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import app.dunhollow.db.replication.topology.HostForwarding;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a host's {@link HeadRecord} from the state of a group. */
@@ -40,7 +41,6 @@ public final class HeadBuilder {
         HeadRecord.newBuilder()
             .setLogEnd(state.getLog().getEnd())
             .setControlBytes(state.getLog().getControlBytes())
-            .addAllInvitations(OrdinaryAdmissions.listInvitations(membership))
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .setListVersion(list.getVersion())
             .setFeatures(state.getMachine().features().bits())
@@ -51,21 +51,36 @@ public final class HeadBuilder {
             .setBusySnapshotBytes(SnapshotBuildTimer.computeDueBytes(state, /* quiet= */ false))
             .setDevicesNeedEngine(devicesNeedEngine);
     Set<InvitationRecord> invitations = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<ByteString> writers = new TreeSet<>(Bytes.ORDER);
-    Set<ByteString> readers = new TreeSet<>(Bytes.ORDER);
+    OrdinaryAdmissions.describeMembership(membership, head);
     for (MachineId device : membership.listAdmittedDevices()) {
-      Role role = membership.getRole(device);
       InvitationRecord invitation = membership.findInvitationOf(device);
-      if (role != null) {
-        (role.canWrite() ? writers : readers).add(device.bytes());
-      }
       if (invitation != null) {
         invitations.add(invitation);
       }
     }
-    return head.addAllWriters(writers)
-        .addAllReaders(readers)
-        .setRequirement(SnapshotRequirement.combineRequirements(invitations))
-        .build();
+    for (HeadInvitation invitation : OrdinaryAdmissions.listInvitations(membership)) {
+      invitations.add(membership.getInvitationRecord(invitation.getInvitationId()));
+      head.addInvitations(describeJoins(state, invitation));
+    }
+    return head.setRequirement(SnapshotRequirement.combineRequirements(invitations)).build();
+  }
+
+  /** Applies those conditions of {@code Donor} that do not depend on the joiner. */
+  private static HeadInvitation describeJoins(ReplicaState state, HeadInvitation invitation) {
+    ByteString id = invitation.getInvitationId();
+    StoredSnapshot snapshot = state.getSnapshots().getCurrent();
+    if (!InviterCommits.areHeld(state, id)
+        || !SnapshotRequirement.isMetBySnapshot(
+            state.getMembership().getInvitationRecord(id), snapshot)) {
+      return invitation;
+    }
+    HeadInvitation.Builder served = invitation.toBuilder().setServesJoins(true);
+    if (snapshot != null) {
+      served.addAllKeyShares(
+          state
+              .getKeyRing()
+              .listSharesOf(snapshot.getManifest().getKeyId(), List.of(invitation.getPublicKey())));
+    }
+    return served.build();
   }
 }

@@ -158,7 +158,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             ? null
             : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
     LocalIntroductions introductions = addComponent(new LocalIntroductions(loop));
-    pacer = new FanOutPacer(state, loop);
+    pacer = new FanOutPacer(state.getMachine().environment().clock());
     donor =
         new Donor(
             state,
@@ -354,7 +354,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   /** Sends what is due, and asks for the confirmation of {@code awaitedPosition}. */
   final void sendLog(long awaitedPosition) {
-    boolean holdFanOut = !pacer.tryRelease();
+    boolean holdFanOut = !pacer.tryRelease(state.getLog(), loop::pollDeadline);
     int confirmingDevices = state.isHost() ? 0 : pacer.getMaxConfirmingPeers();
     for (SyncSession session : sessions) {
       boolean confirms = session.isPeerHost() || confirmingDevices > 0;

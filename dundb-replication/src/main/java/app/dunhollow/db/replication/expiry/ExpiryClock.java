@@ -87,9 +87,13 @@ public final class ExpiryClock {
           : Math.max(fleetMillis, getWallMillis());
     }
     Long offsetMillis = hostPolicy.findClockOffsetMillis();
+    return computeHostAdmissionMillis(getWallMillis(), offsetMillis == null ? 0 : offsetMillis);
+  }
+
+  /** {@code offsetMillis} is the fleet's time minus the host's {@code wallMillis}. */
+  public static long computeHostAdmissionMillis(long wallMillis, long offsetMillis) {
     // An early refusal only sends the joiner to another host, but a late admission is final.
-    return getWallMillis()
-        + (offsetMillis == null || offsetMillis == 0 ? 0 : offsetMillis + MAX_READING_DELAY_MILLIS);
+    return wallMillis + (offsetMillis == 0 ? 0 : offsetMillis + MAX_READING_DELAY_MILLIS);
   }
 
   /**

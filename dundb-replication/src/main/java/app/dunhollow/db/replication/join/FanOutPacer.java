@@ -1,12 +1,13 @@
 package app.dunhollow.db.replication.join;
 
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.log.EntryLog;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongPredicate;
 
 /**
  * Batches a donor's control records and its new members' commits during a burst of joins. Each
@@ -21,8 +22,7 @@ public final class FanOutPacer {
   /** Just below the heartbeat interval, so that a batch replaces a packet that was due anyway. */
   private static final long BATCH_INTERVAL_MILLIS = 600;
 
-  private final ReplicaState state;
-  private final EventLoop loop;
+  private final Clock clock;
 
   /** The time of each join within the last {@link #BURST_MILLIS}, oldest first. */
   private final Map<MachineId, Long> joinTimes = new LinkedHashMap<>();
@@ -31,13 +31,12 @@ public final class FanOutPacer {
   private long releasedLogEnd;
   private long nextReleaseMillis = Long.MIN_VALUE;
 
-  public FanOutPacer(ReplicaState state, EventLoop loop) {
-    this.state = state;
-    this.loop = loop;
+  public FanOutPacer(Clock clock) {
+    this.clock = clock;
   }
 
-  void recordJoin(MachineId joiner) {
-    joinTimes.putIfAbsent(joiner, loop.getNowMillis());
+  public void recordJoin(MachineId joiner) {
+    joinTimes.putIfAbsent(joiner, clock.getMonotonicMillis());
   }
 
   /**
@@ -48,16 +47,24 @@ public final class FanOutPacer {
     return isInBurst() ? BURST_CONFIRMING_PEERS : Integer.MAX_VALUE;
   }
 
-  /** Returns whether this pass sends new entries to the devices that are otherwise up to date. */
-  public boolean tryRelease() {
-    long logEnd = state.getLog().getEnd();
+  /** Returns whether a join was recorded so recently that it can still count towards a burst. */
+  public boolean hasRecentJoin() {
+    return isInBurst() || !joinTimes.isEmpty();
+  }
+
+  /**
+   * Returns whether this pass sends new entries to the devices that are otherwise up to date.
+   * {@code pollDeadline} returns whether a monotonic time has passed, and else sets a timer.
+   */
+  public boolean tryRelease(EntryLog log, LongPredicate pollDeadline) {
+    long logEnd = log.getEnd();
     if (logEnd == releasedLogEnd) {
       return true;
     }
-    long nowMillis = loop.getNowMillis();
+    long nowMillis = clock.getMonotonicMillis();
     if (nowMillis < nextReleaseMillis
-        && !hasUrgentCommit(logEnd)
-        && !loop.pollDeadline(nextReleaseMillis)) {
+        && !hasUrgentCommit(log)
+        && !pollDeadline.test(nextReleaseMillis)) {
       return false;
     }
     releasedLogEnd = logEnd;
@@ -69,17 +76,18 @@ public final class FanOutPacer {
   }
 
   /** Inspects the entries that are new since the previous call or release. */
-  private boolean hasUrgentCommit(long logEnd) {
+  private boolean hasUrgentCommit(EntryLog log) {
+    long logEnd = log.getEnd();
     long startPosition = inspectedLogEnd;
     inspectedLogEnd = logEnd;
     return startPosition != logEnd
-        && state.getAncestry().getTipsAfter(startPosition).stream()
+        && log.getAncestry().getTipsAfter(startPosition).stream()
             .map(EntryId::chain)
             .anyMatch(chain -> !chain.control() && !joinTimes.containsKey(chain.author()));
   }
 
   private boolean isInBurst() {
-    long expiryMillis = loop.getNowMillis() - BURST_MILLIS;
+    long expiryMillis = clock.getMonotonicMillis() - BURST_MILLIS;
     Iterator<Long> times = joinTimes.values().iterator();
     while (times.hasNext() && times.next() <= expiryMillis) {
       times.remove();

@@ -21,7 +21,7 @@ import java.util.Map;
  * journal/classroom-uplink.md.
  */
 public final class LocalIntroductions implements SyncComponent {
-  private static final long MIN_SNAPSHOT_BYTES = 256 * 1024;
+  static final long MIN_SNAPSHOT_BYTES = 256 * 1024;
   private static final long POLL_MILLIS = 1_000;
 
   private record WaitingJoin(LocalNetwork network, Manifest snapshot) {}

@@ -132,16 +132,21 @@ public final class AdmissionRequest {
         membership
             .createRecordBuilder(membership.isHost(donor) ? null : findDonorAuthority())
             .setAdmission(
-                AdmissionRecord.newBuilder()
-                    .setInvitationRecord(invitation.source.id)
+                describeAdmission(invitation.source.id, joiner, proof, joinerFeatures)
                     .setAdmittedAtMillis(invitation.isLimited() ? wallMillis : 0)
-                    .setDevice(joiner.id().bytes())
-                    .setProof(proof.getSignature())
-                    .setFeatures(joinerFeatures.bits())
-                    .setGeneration(getGeneration(invitation))
-                    .addAllAddresses(AddressBook.encodeAddresses(joiner.addresses())))
+                    .setGeneration(getGeneration(invitation)))
             .build()
             .toByteString());
+  }
+
+  static AdmissionRecord.Builder describeAdmission(
+      ByteString invitationRecordId, Endpoint joiner, JoinProof proof, FeatureSet features) {
+    return AdmissionRecord.newBuilder()
+        .setInvitationRecord(invitationRecordId)
+        .setDevice(joiner.id().bytes())
+        .setProof(proof.getSignature())
+        .setFeatures(features.bits())
+        .addAllAddresses(AddressBook.encodeAddresses(joiner.addresses()));
   }
 
   /** Returns null if this donor may admit the joiner, and else the decision. */

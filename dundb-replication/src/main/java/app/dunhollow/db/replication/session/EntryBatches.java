@@ -6,14 +6,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Divides entries among messages. */
-final class EntryBatches {
+public final class EntryBatches {
   /** A message ends with the entry that reaches this size. */
-  static final int MAX_BYTES = 32 * 1024;
+  public static final int MAX_BYTES = 32 * 1024;
 
   private EntryBatches() {}
 
   /** Splits the entries of {@code items} into lists that each fit one message. */
-  static List<List<ByteString>> splitEntries(List<EntryItem> items) {
+  public static List<List<ByteString>> splitEntries(List<EntryItem> items) {
     List<List<ByteString>> parts = new ArrayList<>();
     int byteCount = MAX_BYTES;
     for (EntryItem item : items) {

@@ -19,12 +19,10 @@ import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.HeadBuilder;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.fleet.HostList;
-import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
-import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.progress.PeerCursors;
+import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.proto.Route;
@@ -68,14 +66,11 @@ final class HeadCheck implements HeadObserver {
       return;
     }
     ReplicaState state = new ReplicaState(machine, groupId, getReplica(groupId).copyStore(), null);
-    if (head.getHasUnresolvedAdmission()) {
-      checkAdmissions(state, head);
-      return;
-    }
     HeadRecord expected =
-        HeadBuilder.buildHead(state, createPolicy(groupId), head.getDevicesNeedEngine());
+        HeadBuilder.buildHead(state, createPolicy(groupId, 0), head.getDevicesNeedEngine());
+    state.getReviewer().appendOwedRecords();
     Invariant.HEAD_EQUALS_ENGINE.check(
-        expected != null && expected.toBuilder().setLogEnd(head.getLogEnd()).build().equals(head),
+        expected != null && state.getLog().isDurable() && omitGains(expected, head).equals(head),
         () -> host + " has used the head record " + head + ", expected " + expected);
     host.world.trace.countStateIf(
         state.getLog().getEnd() > head.getLogEnd(), RareState.COMMIT_AFTER_HEAD_RECORD);
@@ -97,7 +92,7 @@ final class HeadCheck implements HeadObserver {
     RecordStore records = new RecordStore(store);
     records.putMessage(PeerCursors.createCursorKey(device), cursor);
     records.commit();
-    List<SyncMessage> answers = askEngine(groupId, store, device, opening);
+    List<SyncMessage> answers = askEngine(groupId, store, device, opening, 0);
     // The copy's policy knows no fleet time and no unreachable host.
     SessionState actualState =
         state.toBuilder().clearFleetMillis().setRoute(Route.getDefaultInstance()).build();
@@ -119,25 +114,67 @@ final class HeadCheck implements HeadObserver {
                 + answers);
   }
 
-  /** The engine would have stored the same admissions, and commits of the same devices. */
-  private void checkAdmissions(ReplicaState state, HeadRecord head) {
-    host.world.trace.countState(RareState.ADMISSION_AFTER_HEAD_RECORD);
-    Membership membership = state.getMembership();
-    List<EntryItem> controls = state.getLog().readControlItems();
-    Entry admission = controls.get(controls.size() - 1).parseEntry(state.getGroupId());
-    state.getReviewer().appendOwedRecords();
+  @Override
+  public void onJoin(
+      GroupId groupId,
+      MachineId device,
+      SyncMessage request,
+      long clockOffsetMillis,
+      List<SyncMessage.Builder> answer) {
+    host.world.trace.countState(RareState.JOIN_FROM_HEAD_RECORD);
+    if (!getReplica(groupId).corruptKeys.isEmpty()) {
+      return;
+    }
+    GroupStore store = getReplica(groupId).copyStore();
+    List<Object> expected =
+        listJoinParts(askEngine(groupId, store, device, request, clockOffsetMillis));
+    List<Object> actual = listJoinParts(answer.stream().map(SyncMessage.Builder::build).toList());
     Invariant.HEAD_EQUALS_ENGINE.check(
-        membership.acceptsRecord(admission.getAuthor(), admission.getPayload())
-            && state.getLog().isDurable()
-            && head.getDevicesNeedEngine()
-            && head.getWritersList().stream()
-                .allMatch(writer -> membership.couldCommit(new MachineId(writer), false)),
-        () -> host + " has stored an admission that its engine treats otherwise: " + head);
+        actual.equals(expected),
+        () -> host + " has answered a join with " + actual + ", expected " + expected);
+  }
+
+  /** Lists what a joiner receives in order, however it is divided into batches. */
+  private static List<Object> listJoinParts(List<SyncMessage> messages) {
+    List<Object> parts = new ArrayList<>();
+    for (SyncMessage message : messages) {
+      Batch batch = message.getBatch();
+      if (!message.hasBatch()) {
+        parts.add(message.toBuilder().clearFeatures().clearWallMillis().build());
+      } else {
+        batch.getStagedEntriesList().forEach(entry -> parts.add(List.of("staged", entry)));
+        parts.addAll(batch.getEntriesList());
+        if (!batch.getMore()) {
+          parts.add(List.of(batch.getPosition(), batch.getConfirmationRequested()));
+        }
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * Returns {@code expected} without what commits can add after {@code head} was written: the end
+   * of the log, and the inviter's commits that an invitation's joins had lacked.
+   */
+  private static HeadRecord omitGains(HeadRecord expected, HeadRecord head) {
+    HeadRecord.Builder earlier = expected.toBuilder().setLogEnd(head.getLogEnd());
+    int count = Math.min(head.getInvitationsCount(), expected.getInvitationsCount());
+    for (int index = 0; index < count; index++) {
+      if (!head.getInvitations(index).getServesJoins()) {
+        earlier.setInvitations(
+            index, expected.getInvitations(index).toBuilder().clearServesJoins().clearKeyShares());
+      }
+    }
+    return earlier.build();
   }
 
   /** Runs an engine in a virtual world of its own, and returns its first messages to the device. */
   private List<SyncMessage> askEngine(
-      GroupId groupId, GroupStore store, MachineId device, SyncMessage opening) {
+      GroupId groupId,
+      GroupStore store,
+      MachineId device,
+      SyncMessage opening,
+      long clockOffsetMillis) {
     VirtualScheduler scheduler = new VirtualScheduler();
     Random random = new Random(0);
     Environment environment = new Environment(machine.environment().clock(), random, scheduler);
@@ -151,7 +188,7 @@ final class HeadCheck implements HeadObserver {
             new Machine(key, environment, network).withFeatures(machine.features()),
             groupId,
             store,
-            createPolicy(groupId),
+            createPolicy(groupId, clockOffsetMillis),
             new ReplicaListener() {});
     RecordingStream stream = new RecordingStream(device, new ArrayList<>());
     replica.attachStream(
@@ -161,7 +198,7 @@ final class HeadCheck implements HeadObserver {
     return stream.messages();
   }
 
-  private HostPolicy createPolicy(GroupId groupId) {
+  private HostPolicy createPolicy(GroupId groupId, long clockOffsetMillis) {
     HostEpoch epoch = new HostEpoch(0);
     epoch.markCaughtUp(groupId);
     return new HostPolicy() {
@@ -178,6 +215,11 @@ final class HeadCheck implements HeadObserver {
       @Override
       public long getQuotaBytes(Founding founding) {
         return founding.getHosting() == null ? 0 : founding.getHosting().getQuotaBytes();
+      }
+
+      @Override
+      public Long findClockOffsetMillis() {
+        return clockOffsetMillis;
       }
 
       @Override
