@@ -14,5 +14,6 @@
 - **Cost:** An old app version behind a restarted `dundb node` has the group's rules until it declares its schema again.
 - **Rejected:** Removing all declarations at a restart takes its names from that old version. Replacing every rule that
   differs would undo what the present version has changed by `ensureSchema` alone.
-- **Not covered:** If the node keeps running while its app is updated, a hand-written DELETE equals an old version's. Only a
-  named migration can tell them apart.
+- **A running node:** There, a hand-written DELETE equals an old version's. So a cascade, or a trigger that changes existing rows, that the group had and a migration
+  has removed runs for neither. The old version already sees the newer versions' writes without it. If the group's action sets a column that it declares NOT NULL, its table is copied twice at each start.
+- **Not covered:** A rule that only `ensureSchema` has added and removed is unknown to the group, so it applies until the next `ensureSchema`.

@@ -18,6 +18,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class AppVersionTest extends TwoDeviceFixture {
   private static final String TASKS =
       "CREATE TABLE tasks (id TEXT PRIMARY KEY, color TEXT, title TEXT)";
+  private static final String NOTES =
+      "CREATE TABLE notes (id TEXT PRIMARY KEY, task TEXT NOT NULL REFERENCES tasks ON DELETE CASCADE)";
   private static final String RENAME_TITLE = "ALTER TABLE tasks RENAME title TO name";
   private static final String DROP_COLOR = "ALTER TABLE tasks DROP color";
   private static final String REPLACE_COLOR =
@@ -393,19 +395,67 @@ class AppVersionTest extends TwoDeviceFixture {
     ensureSchema(second, schema);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "REFERENCES tasks ON DELETE SET NULL | [[n, null]]",
+        "DEFAULT 'b' REFERENCES tasks ON DELETE SET DEFAULT | [[n, b]]",
+        "REFERENCES tasks | [[n, a]]",
+        "NOT NULL | [[n, a]]",
+        "REFERENCES tasks ON DELETE CASCADE | []"
+      })
+  void deleteAfterASkippedVersionUsesTheGroupForeignKeyWithoutARestart(
+      String constraint, String expectedRows) {
+    declareOnBoth(TASKS, NOTES);
+    migrateFirst(
+        "INSERT INTO notes VALUES ('n', 'a'); INSERT INTO tasks (id) VALUES ('b'); CREATE TABLE copy (id TEXT PRIMARY KEY, task TEXT "
+            + constraint
+            + "); INSERT INTO copy SELECT * FROM notes; DROP TABLE notes; ALTER TABLE copy RENAME TO notes");
+    ensureSchema(second, TASKS, NOTES);
+    second.execute("DELETE FROM tasks WHERE id = 'a'");
+    assertSyncedRows("SELECT * FROM notes", expectedRows);
+  }
+
   @Test
-  @ExpectedToFail("In a process that keeps running, the DELETE equals an old version's")
-  void deleteAfterASkippedVersionUsesTheGroupForeignKeyWithoutARestart() {
-    String notes = "CREATE TABLE %s (id TEXT PRIMARY KEY, task TEXT REFERENCES tasks ON DELETE %s)";
-    declareOnBoth(TASKS, notes.formatted("notes", "CASCADE"));
+  void cascadeOfADroppedColumnDeletesNoRow() {
+    declareOnBoth(TASKS, NOTES);
+    migrateFirst("INSERT INTO notes VALUES ('n', 'a'); ALTER TABLE notes DROP task");
+    second.execute("DELETE FROM tasks");
+    assertSyncedRows("SELECT id FROM notes", "[[n]]");
+  }
+
+  @Test
+  void cascadeThatOnlyANewerVersionDeclaresRuns() {
+    String plainNotes = "CREATE TABLE %s (id TEXT PRIMARY KEY, task TEXT)";
+    declareOnBoth(TASKS, plainNotes.formatted("notes"));
     migrateFirst(
         "INSERT INTO notes VALUES ('n', 'a');"
-            + notes.formatted("copy", "SET NULL")
+            + plainNotes.formatted("copy")
             + "; INSERT INTO copy SELECT * FROM notes; DROP TABLE notes; ALTER TABLE copy RENAME TO notes");
-
+    ensureSchema(second, TASKS, NOTES);
     second.execute("DELETE FROM tasks");
+    assertSyncedRows("SELECT id FROM notes", "[]");
+  }
 
-    assertSyncedRows("SELECT * FROM notes", "[[n, null]]");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DELETE FROM log",
+        "UPDATE log SET entry = NULL",
+        "REPLACE INTO log VALUES (1, 0)"
+      })
+  void droppedTriggerChangesNoRowWithoutARestart(String write) {
+    String log = "CREATE TABLE log (id INTEGER PRIMARY KEY, entry)";
+    String trigger = "CREATE TRIGGER cleanup AFTER DELETE ON tasks BEGIN %s; END";
+    declareOnBoth(TASKS, log, trigger.formatted(write));
+    migrateFirst("INSERT INTO log VALUES (1, 'kept'); DROP TRIGGER cleanup;" + RENAME_TITLE);
+    second.execute("DELETE FROM tasks");
+    assertSyncedRows("SELECT entry FROM log", "[[kept]]");
+
+    ensureSchema(second, TASKS, log, trigger.formatted("UPDATE log SET entry = 'new trigger'"));
+    second.execute("INSERT INTO tasks (id) VALUES ('b')", "DELETE FROM tasks");
+    assertSyncedRows("SELECT entry FROM log", "[[new trigger]]");
   }
 
   private void migrateFirst(String script) {

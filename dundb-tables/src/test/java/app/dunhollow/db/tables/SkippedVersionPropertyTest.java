@@ -84,13 +84,25 @@ class SkippedVersionPropertyTest {
       throws SQLException {
     for (int index = 0; index < HISTORIES_PER_SEED; index++) {
       try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite::memory:")) {
-        checkHistory(new Random(seed * HISTORIES_PER_SEED + index), directory, sqlite);
+        checkHistory(new Random(seed * HISTORIES_PER_SEED + index), directory, sqlite, true);
       }
     }
   }
 
-  private static void checkHistory(Random random, Path directory, Connection sqlite)
+  /** The other declared rules still apply in a running process, so its migration only deletes. */
+  @ParameterizedTest
+  @MethodSource(Seeds.SOURCE)
+  void deleteInARunningProcessRemovesNoRowThatSqliteKeeps(long seed, @TempDir Path directory)
       throws SQLException {
+    for (int index = 0; index < HISTORIES_PER_SEED; index++) {
+      try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite::memory:")) {
+        checkHistory(new Random(seed * HISTORIES_PER_SEED + index), directory, sqlite, false);
+      }
+    }
+  }
+
+  private static void checkHistory(
+      Random random, Path directory, Connection sqlite, boolean restarts) throws SQLException {
     random.nextLong();
     Environment environment = new Environment(new TestClock(), random, new VirtualScheduler());
     AppSchema schema = new AppSchema();
@@ -113,6 +125,22 @@ class SkippedVersionPropertyTest {
         history.addAll(migration);
       }
       skipping.receiveFrom(current);
+      if (!restarts) {
+        String delete = "DELETE FROM %s WHERE is_archived = 2".formatted(schema.parent);
+        String expected = runOnSqlite(sqlite, history, List.of(delete));
+        try (skipping) {
+          skipping.execute(delete);
+          current.receiveFrom(skipping);
+        }
+        for (String id : List.of("box", "first")) {
+          assertThat(
+                  current.query("SELECT id FROM items UNION ALL SELECT id FROM log").contains(id)
+                      || !expected.contains(id))
+              .as("row %s exists after %s", id, history)
+              .isTrue();
+        }
+        return;
+      }
       List<String> last = createLastMigration(random, schema);
       String expected = runOnSqlite(sqlite, history, last);
       try (TestDevice restarted = skipping.reopen()) {

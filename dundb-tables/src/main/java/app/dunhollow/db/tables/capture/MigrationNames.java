@@ -60,6 +60,9 @@ final class MigrationNames {
     if (!statement.isQuery() && !store.hasDeclaredSchema()) {
       replaceSupersededRules(statement);
     }
+    if (!statement.isQuery()) {
+      replaceDestructiveRules();
+    }
     if (removed != null) {
       return runAfterRemoval(statement, removed, run);
     }
@@ -167,6 +170,13 @@ final class MigrationNames {
       if (!current.equals(catalog.getOverride())) {
         schema.editSchema(editor -> store.setOverride(current));
       }
+    }
+  }
+
+  private void replaceDestructiveRules() {
+    OutdatedDeclarations outdated = store.getCatalog().getOutdatedDeclarations();
+    if (outdated.hasDestructiveRules()) {
+      schema.editSchema(editor -> store.setOverride(outdated.replaceDestructiveRules()));
     }
   }
 

@@ -37,6 +37,7 @@ public final class OutdatedDeclarations {
   private final Map<Boolean, SchemaOverride> currentRules = new ConcurrentHashMap<>();
 
   private volatile @Nullable Boolean hasSupersededRules;
+  private volatile @Nullable Boolean hasDestructiveRules;
 
   OutdatedDeclarations(Catalog catalog) {
     this.catalog = catalog;
@@ -120,10 +121,28 @@ public final class OutdatedDeclarations {
     return currentRules.computeIfAbsent(
         replacesViews,
         unused ->
-            catalog.getOverride().definitions().isEmpty()
-                    || (catalog.getRevision() == 0 && catalog.getDropIds().isEmpty())
-                ? catalog.getOverride()
-                : new SupersededRules(catalog, objectNames).replaceRules(replacesViews));
+            mayHaveSupersededRules()
+                ? new SupersededRules(catalog, objectNames).replaceRules(replacesViews)
+                : catalog.getOverride());
+  }
+
+  public boolean hasDestructiveRules() {
+    Boolean result = hasDestructiveRules;
+    if (result == null) {
+      result = mayHaveSupersededRules() && !replaceDestructiveRules().equals(catalog.getOverride());
+      hasDestructiveRules = result;
+    }
+    return result;
+  }
+
+  /** See {@link SupersededRules#replaceDestructiveRules}. */
+  public SchemaOverride replaceDestructiveRules() {
+    return new SupersededRules(catalog, objectNames).replaceDestructiveRules();
+  }
+
+  private boolean mayHaveSupersededRules() {
+    return !catalog.getOverride().definitions().isEmpty()
+        && (catalog.getRevision() > 0 || !catalog.getDropIds().isEmpty());
   }
 
   private void addIfOutdated(String name, Definition declared) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.tables.schema;
 
 import app.dunhollow.db.tables.sql.Names;
+import app.dunhollow.db.tables.sql.StatementNames;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -50,9 +51,7 @@ final class SupersededRules {
                         && replacesViews
                         && group.findDefinition(declared.name()) != null))
                 && isSuperseded(declared));
-    return new SchemaOverride(
-        SchemaOverride.fromDefinitions(definitions).definitions(),
-        catalog.getOverride().hasInitialLayout());
+    return createOverride(definitions);
   }
 
   /** The present app version can declare an index or trigger that its own rebuild has removed. */
@@ -91,16 +90,10 @@ final class SupersededRules {
     Set<ForeignKey> foreignKeys = new LinkedHashSet<>();
     for (ForeignKey key : known.mergeWith(declared).foreignKeys()) {
       Function<Definition.Table, @Nullable ForeignKey> findKey =
-          definition ->
-              definition.foreignKeys().stream()
-                  .filter(other -> other.columns().equals(key.columns()))
-                  .findAny()
-                  .orElse(null);
+          definition -> findForeignKey(definition, key);
       // A cascade that no definition of the group has can be older than the rebuild too.
-      ForeignKey declaredKey = findKey.apply(declared);
       boolean cascades =
-          declaredKey != null
-              && declaredKey.onDelete() == ForeignKey.Action.CASCADE
+          hasCascade(declared, key)
               && key.columns().stream().allMatch(id -> known.findColumn(id) != null);
       (cascades
               ? Optional.ofNullable(findKey.apply(known))
@@ -141,12 +134,14 @@ final class SupersededRules {
             : rule);
   }
 
-  /** Returns what {@code table} was before each of its rebuilds, under the declared names. */
+  /** Returns {@code table} before each rebuild or DROP COLUMN, under the declared names. */
   private List<Definition.Table> listFormerDefinitions(CatalogTable table) {
     List<Definition.Table> definitions = new ArrayList<>();
     Set<Integer> revisions = new HashSet<>();
     for (SchemaChange change : group.getTableChanges(table.getId())) {
-      if (change.action() == SchemaChange.Action.REBUILD && revisions.add(change.revision())) {
+      if ((change.action() == SchemaChange.Action.REBUILD
+              || change.action() == SchemaChange.Action.DROP_COLUMN)
+          && revisions.add(change.revision())) {
         Catalog earlier =
             new Catalog(
                 catalog.createCatalogBefore(change.revision()),
@@ -157,5 +152,93 @@ final class SupersededRules {
       }
     }
     return definitions;
+  }
+
+  /**
+   * Returns the declarations without the superseded rules that delete or overwrite rows. A running
+   * process cannot tell an old app version's write from a later version's migration, so these apply
+   * to neither. An old version already sees the writes of newer ones, which lack them too.
+   */
+  SchemaOverride replaceDestructiveRules() {
+    List<Definition> definitions = new ArrayList<>(catalog.getOverride().definitions().values());
+    definitions.replaceAll(
+        declared -> declared instanceof Definition.Table table ? replaceCascades(table) : declared);
+    definitions.removeIf(
+        declared ->
+            declared instanceof Definition.Trigger trigger
+                && isSuperseded(trigger)
+                && changesExistingRows(trigger)
+                && wasGroupTrigger(trigger));
+    return createOverride(definitions);
+  }
+
+  private SchemaOverride createOverride(List<Definition> definitions) {
+    return new SchemaOverride(
+        SchemaOverride.fromDefinitions(definitions).definitions(),
+        catalog.getOverride().hasInitialLayout());
+  }
+
+  private static boolean changesExistingRows(Definition.Trigger trigger) {
+    return trigger.statements().stream()
+        .anyMatch(sql -> StatementNames.containsAny(sql, Set.of("delete", "update", "replace")));
+  }
+
+  /** Returns false for a trigger that only reuses the name of a dropped one. */
+  private boolean wasGroupTrigger(Definition.Trigger declared) {
+    List<List<String>> spellings =
+        List.of(
+            StatementNames.listTokens(declared.toSql()),
+            StatementNames.listTokens(catalog.toReplicatedNames(declared).toSql()));
+    return catalog.getChanges().stream()
+        .map(SchemaChange::definition)
+        .filter(former -> Names.normalize(former.name()).equals(Names.normalize(declared.name())))
+        .anyMatch(former -> spellings.contains(StatementNames.listTokens(former.toSql())));
+  }
+
+  /**
+   * Gives each ON DELETE CASCADE that a migration has removed the group's action, if it has one.
+   */
+  private Definition.Table replaceCascades(Definition.Table declared) {
+    CatalogTable table = group.findTable(declared.name());
+    if (table == null) {
+      return declared;
+    }
+    List<Column> columns = new ArrayList<>(declared.columns());
+    List<ForeignKey> foreignKeys = new ArrayList<>();
+    for (ForeignKey key : declared.foreignKeys()) {
+      if (!hasCascade(declared, key)
+          || hasCascade(table.getDefinition(), key)
+          || listFormerDefinitions(table).stream().noneMatch(former -> hasCascade(former, key))) {
+        foreignKeys.add(key);
+        continue;
+      }
+      outdatedTableNames.add(Names.normalize(declared.name()));
+      ForeignKey present = findForeignKey(table.getDefinition(), key);
+      if (present != null && present.onDelete().writesChildren()) {
+        foreignKeys.add(present);
+        // The declared NOT NULL or default would apply to the value that the action assigns.
+        columns.replaceAll(
+            column ->
+                Optional.ofNullable(table.getDefinition().findColumn(column.id()))
+                    .filter(shared -> key.columns().contains(shared.id()))
+                    .filter(column::storesLike)
+                    .orElse(column));
+      }
+    }
+    return new Definition.Table(
+        declared.name(), columns, declared.keyIds(), foreignKeys, declared.constraints());
+  }
+
+  private static boolean hasCascade(Definition.Table table, ForeignKey key) {
+    ForeignKey found = findForeignKey(table, key);
+    return found != null && found.onDelete() == ForeignKey.Action.CASCADE;
+  }
+
+  /** Returns the foreign key of {@code table} that has the columns of {@code key}. */
+  private static @Nullable ForeignKey findForeignKey(Definition.Table table, ForeignKey key) {
+    return table.foreignKeys().stream()
+        .filter(other -> other.columns().equals(key.columns()))
+        .findAny()
+        .orElse(null);
   }
 }

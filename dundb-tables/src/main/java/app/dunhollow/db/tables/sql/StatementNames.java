@@ -1,7 +1,9 @@
 package app.dunhollow.db.tables.sql;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -21,6 +23,13 @@ public final class StatementNames {
           }
         });
     return names;
+  }
+
+  /** Returns the tokens of {@code sql}, without quotes and in lower case. */
+  public static List<String> listTokens(String sql) {
+    List<String> tokens = new ArrayList<>();
+    visitTokens(sql, token -> tokens.add(Names.normalize(token.value())));
+    return tokens;
   }
 
   public static boolean containsAny(String sql, Set<String> names) {
