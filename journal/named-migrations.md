@@ -38,9 +38,19 @@ Only the bold option was built; the others fail by reasoning. [The format](../do
 One wrong guess: deleting a derived row whenever its source is deleted. The property test found a stale run whose rows arrived after a newer app
 had deleted the source and kept the derived rows. The tombstone now has the hashes of the keys that stay.
 
-Another: restoring a deleted row with its counter's sum as the value. A third device's increment was then lost, and its conflict dismissed. A restore now
-moves each session's total to the new row, and a device dismisses its conflict only if the row shows its values. It also writes the edits
-that the DELETE missed as cells, because only one of two concurrent restores keeps its base.
+## DELETE
+
+The first design wrote ordinary tombstones, and each device restored a row from what it had held before the merge. Directed tests found two losses, which were
+patched. `NamedDeletePropertyTest` then failed 5 of 10 seeds: a tombstone removes the updates and increments below it, so a restore depended on the order of arrival,
+and it also revived a row that an app had deleted concurrently.
+
+| Option | Assessment |
+| --- | --- |
+| Each device keeps its own copy of a deleted row | Not built. Updates must be written again under new versions, which loses their order. |
+| A tombstone of the deleting device, 1 ms after the insert | Not built. It still removes the edits of a device with a slow clock, and runs do not coincide. |
+| **A tombstone of a reserved author at the insert's timestamp, with the inserted values in a cell** | The state holds the whole row, so any writer restores it at any time. 200 seeds of 4 histories pass. It needs level 2, and a purge after 30 days. |
+
+Adding conversions to the test found one more loss: a counter's conversion took the restoring insert for a newer app's, and dropped the inserted value.
 
 ## Cost
 
@@ -61,6 +71,5 @@ into the tables, 23% reading the source rows, and 12% evaluating the statement. 
   Flyway and Liquibase generate, and a named migration's rebuild uses `CopyMigration` too. It can go once a release withdraws those.
 - A reader shows a late row unconverted until a writer has converted it.
 - An older app version does not see a newer one's writes to a converted column.
-- If two devices revert one DELETE concurrently, for edits of one column that are older than that DELETE, the winner need not be the later edit (untested).
-- The property test has no migration with a DELETE. Two directed tests found a loss each there, so add one first.
+- A late edit of a deleted row is not converted before the DELETE's condition is evaluated. If that reads only a result of the same migration, the edit is listed as `DELETED` (untested).
 - The check against the previous release is manual.

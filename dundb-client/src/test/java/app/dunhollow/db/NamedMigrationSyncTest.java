@@ -118,7 +118,7 @@ class NamedMigrationSyncTest {
   }
 
   @Test
-  void conversionInPlaceAndPositionsInDefinitionsNeedFeatureLevelTwo() {
+  void conversionInPlaceDeleteAndPositionsInDefinitionsNeedFeatureLevelTwo() {
     Group founder =
         devices
             .openDevice("founder", builder -> builder.maxFeatureLevel(1))
@@ -128,6 +128,8 @@ class NamedMigrationSyncTest {
                 "add", "ALTER TABLE chores ADD label TEXT; UPDATE chores SET label = title"))
         .isTrue();
     assertThatThrownBy(() -> founder.migrate("capitalize", CAPITALIZE))
+        .isInstanceOf(FeatureLevelException.class);
+    assertThatThrownBy(() -> founder.migrate("purge", "DELETE FROM chores"))
         .isInstanceOf(FeatureLevelException.class);
     assertThat(founder.getMigrationNames()).containsExactly("add");
     assertThat(founder.query("SELECT position_between(NULL, NULL)").rows()).hasSize(1);

@@ -138,6 +138,13 @@ class MigrationRecipeTest {
     founder.execute("INSERT INTO chores VALUES ('cat', 0, 'pets', 5)");
     Group joiner = joinerDevice.joinGroup(founder.createInvitation().text());
     assertThat(joiner.whenWritable()).succeedsWithin(TIMEOUT);
+    // Each device converts a column in place while the other is offline.
+    founder.requireFeatureLevel(2);
+    for (long deadline = System.nanoTime() + TIMEOUT.toNanos();
+        joiner.getStatus().featureLevel() < 2;
+        Thread.sleep(10)) {
+      assertThat(deadline - System.nanoTime()).as("nanoseconds left to reach level 2").isPositive();
+    }
     joinerDevice.close();
     recipe.migrateGroup(founder);
     founder.execute("UPDATE chores SET priority = 'low'");

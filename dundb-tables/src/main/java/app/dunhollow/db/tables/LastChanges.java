@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.row.DropMarks;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -33,6 +34,9 @@ final class LastChanges {
               + table.getDefinition().keyIds());
     }
     RowState state = view.getRows(table.getId()).readState(RowKeys.encodeKey(key));
+    if (RetainedRow.isAffected(state)) {
+      return RetainedRow.findAuthoredVersion(DropMarks.removeMarks(state));
+    }
     return state.isEmpty()
         ? null
         : state.isVisible()

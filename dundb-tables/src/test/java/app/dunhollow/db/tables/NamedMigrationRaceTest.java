@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
+import app.dunhollow.db.tables.merge.DropRetention;
+import app.dunhollow.db.tables.row.RowKeys;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import com.google.protobuf.ByteString;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
@@ -114,6 +118,50 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
   }
 
   @Test
+  void deletedRowLeavesTheStateAfterItsRetention() {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, is_old, note); INSERT INTO t VALUES (1, 1, 'secret')");
+    first.migrate("2", "DELETE FROM t WHERE is_old");
+    DropRetention retention = first.database.getDropRetention();
+    long endMillis = clock.wallMillis + DropRetention.RETENTION_MILLIS;
+    assertThat(retention.findExpiredTable(clock.wallMillis, clock.wallMillis)).isNull();
+    ByteString tableId = retention.findExpiredTable(endMillis, endMillis);
+
+    // The second batch finds no further row.
+    for (int batch = 0; batch < 2; batch++) {
+      first.runTransaction(transaction -> transaction.purgeDroppedRows(retention, tableId));
+    }
+    exchangeAndMigrate();
+
+    for (TestDevice device : List.of(first, second)) {
+      RowState state =
+          device
+              .database
+              .getTableStore()
+              .getRows(tableId)
+              .readState(RowKeys.encodeKey(List.of(1L)));
+      assertThat(state.isVisible()).isFalse();
+      assertThat(state.listColumns()).isEmpty();
+    }
+    assertThat(retention.listRetainedTables()).isEmpty();
+  }
+
+  @Test
+  void rebuildThatOmitsARowForOutdatedValuesIsReverted() {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, amount); INSERT INTO t VALUES (1, 0), (2, 0)");
+    second.execute("UPDATE t SET amount = 7 WHERE id = 1");
+    clock.wallMillis += 1000;
+    first.migrate(
+        "2",
+        "CREATE TABLE copy (id INTEGER PRIMARY KEY, amount); INSERT INTO copy SELECT * FROM t WHERE amount > 0; DROP TABLE t; ALTER TABLE copy RENAME TO t");
+
+    assertMigratedRows("SELECT * FROM t", "[[1, 7]]");
+    assertThat(first.database.findLastChange("t", List.of(1L)).author()).isEqualTo(second.id);
+    assertThat(first.database.findLastChange("t", List.of(2L)).author()).isEqualTo(first.id);
+  }
+
+  @Test
   void revertedDeleteKeepsAConcurrentIncrement() {
     executeSynced(
         "CREATE TABLE t (id INTEGER PRIMARY KEY, is_old, total INTEGER COUNTER DEFAULT 0);"
@@ -147,17 +195,13 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
   @CsvSource(
       delimiter = '|',
       value = {
-        "total = total + 1 | true  | [[initial, 8]] | 0",
-        "total = total + 1 | false | [[initial, 8]] | 0",
-        "note = 'edited'   | false | [[edited, 7]]  | 0",
-        "note = 'edited'   | true  | [[initial, 7]] | 1"
+        "total = total + 1 | true  | [[initial, 8]]",
+        "total = total + 1 | false | [[initial, 8]]",
+        "note = 'edited'   | false | [[edited, 7]]",
+        "note = 'edited'   | true  | [[edited, 7]]"
       })
-  void revertedDeleteKeepsOrListsTheEditOfAThirdDevice(
-      String assignment,
-      boolean precedesInput,
-      String expectedRows,
-      int expectedConflictCount,
-      @TempDir Path directory) {
+  void revertedDeleteKeepsTheEditOfAThirdDevice(
+      String assignment, boolean precedesInput, String expectedRows, @TempDir Path directory) {
     executeSynced(
         "CREATE TABLE t (id INTEGER PRIMARY KEY, is_old, note, total INTEGER COUNTER DEFAULT 0);"
             + " INSERT INTO t VALUES (1, 1, 'initial', 5)");
@@ -168,7 +212,6 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
       clock.wallMillis += 1000;
       third.execute("UPDATE t SET " + assignment);
       if (precedesInput) {
-        // The DELETE's version follows that of its latest input.
         clock.wallMillis += 1000;
         second.execute("UPDATE t SET is_old = 2");
       }
@@ -184,7 +227,7 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
 
       assertThat(first.query("SELECT note, total FROM t")).isEqualTo(expectedRows);
       assertThat(third.query("SELECT note, total FROM t")).isEqualTo(expectedRows);
-      assertThat(listConflicts(third)).hasSize(expectedConflictCount);
+      assertThat(listConflicts(third)).isEmpty();
     }
   }
 

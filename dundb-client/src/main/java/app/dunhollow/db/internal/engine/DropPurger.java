@@ -14,8 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * On an admin's device, deletes the rows of dropped tables once their retention has ended. It acts
- * only while the device is caught up, so that it knows of a demotion that has voided the drop.
+ * On an admin's device, deletes the rows of dropped tables and of a migration's DELETE once their
+ * retention has ended. It acts only while the device is caught up, so that it knows of a demotion
+ * that has voided the drop.
  */
 final class DropPurger {
   private static final Logger LOG = LoggerFactory.getLogger(DropPurger.class);
@@ -38,7 +39,9 @@ final class DropPurger {
    */
   void handleStatus(ReplicaStatus status) {
     ConfirmedClock.Interval now = machine.confirmedClock().readInterval();
-    int dropCount = database.getCatalog().getDroppedTables().size();
+    int dropCount =
+        database.getCatalog().getDroppedTables().size()
+            + (database.getCatalog().getMigrations().hasDeletes() ? 1 : 0);
     if (!status.caughtUp() || dropCount == 0 || now == null) {
       return;
     }

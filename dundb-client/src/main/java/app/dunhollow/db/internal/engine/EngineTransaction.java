@@ -228,8 +228,8 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
         statement ->
             converted.add(new MigrationStatement(statement.sql(), statement.parameters())));
     MigrationOutcome outcome = callStep(() -> transaction.runMigration(name, converted));
-    if (outcome == MigrationOutcome.CONVERTED_IN_PLACE) {
-      replica.ensureFeatureLevel(2, "A migration that converts a column in place");
+    if (outcome == MigrationOutcome.APPLIED_AT_LEVEL_2) {
+      replica.ensureFeatureLevel(2, "A migration that deletes rows or converts a column in place");
     }
     return outcome != MigrationOutcome.SKIPPED;
   }

@@ -6,6 +6,8 @@ import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -42,6 +44,7 @@ final class CopyDifferences {
 
   private final SqlConnection connection;
   private final UnaryOperator<Version> createSuccessor;
+  private final int stage;
   private final TableRows rows;
   private final CatalogTable table;
   private final CatalogTable copy;
@@ -56,6 +59,7 @@ final class CopyDifferences {
     this.copy = copy;
     connection = store.getConnection();
     createSuccessor = versions.createSuccessorSource();
+    stage = versions.getStage();
     rows = store.getRows(tableId);
     table = requireNonNull(rows.getTable());
   }
@@ -81,8 +85,11 @@ final class CopyDifferences {
         (key, values) -> {
           RowState held = rows.readState(key);
           updates.add(
-              replaceRow(
-                  key, held, Base.forDelete(createSuccessor.apply(held.getHighestVersion()))));
+              MigrationStage.isStep(stage)
+                  ? RowUpdate.forChange(
+                      table.getId(), key, held, RetainedRow.createDelete(held, stage))
+                  : replaceRow(
+                      key, held, Base.forDelete(createSuccessor.apply(held.getHighestVersion()))));
         });
     return updates;
   }

@@ -223,8 +223,18 @@ public final class LocalTransaction {
         name,
         statements,
         statement -> {
-          execute(statement, List.of());
-          savePendingRows();
+          if (statement.kind() != ParsedStatement.Kind.DELETE) {
+            execute(statement, List.of());
+            savePendingRows();
+            return List.of();
+          }
+          TableStore.Savepoint trial = store.createSavepoint();
+          try {
+            execute(statement, List.of());
+          } finally {
+            trial.rollback();
+          }
+          return pendingChanges.takeRetainingChanges(store, versions.getStage());
         });
   }
 

@@ -7,7 +7,7 @@ public enum MigrationOutcome {
   APPLIED,
   /**
    * It has converted a column in place, which only a release with named migrations hides from older
-   * apps.
+   * apps, or has a DELETE, whose changes only such a release accepts.
    */
-  CONVERTED_IN_PLACE
+  APPLIED_AT_LEVEL_2
 }

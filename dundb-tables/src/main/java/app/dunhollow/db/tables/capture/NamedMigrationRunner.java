@@ -58,6 +58,7 @@ final class NamedMigrationRunner {
   private final Map<ByteString, ByteString> copySourceIds = new HashMap<>();
 
   private int stepCount;
+  private boolean hasDeleteRule;
 
   /**
    * {@code execute} runs a statement of the transaction without its triggers, and saves its rows.
@@ -116,6 +117,10 @@ final class NamedMigrationRunner {
       }
     }
     return false;
+  }
+
+  boolean hasDeleteRule() {
+    return hasDeleteRule;
   }
 
   private void runStatement(ParsedStatement statement, List<MigrationStatement> laterStatements) {
@@ -328,6 +333,7 @@ final class NamedMigrationRunner {
   /** Also gives the deletes that follow the stage of the rule. */
   private void addDeleteRule(ParsedStatement statement) {
     RowRule rule = createFactory().createDeleteRule(statement);
+    hasDeleteRule = true;
     migrator.setNewRule(rule);
     addRecord(stepCount++, rule);
     versions.setStage(rule.stage());

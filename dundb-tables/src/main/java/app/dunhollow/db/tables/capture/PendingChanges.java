@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Folds the events of a transaction's statements into one change per row. */
@@ -202,11 +201,6 @@ final class PendingChanges {
           Version.max(highest, loadMetadata(table.getKey(), table.getValue(), versions.getStage()));
     }
     Version version = versions.createVersion(highest);
-    // A named migration's delete must lose to every later insert.
-    UnaryOperator<Version> createVersion =
-        MigrationStage.isStep(versions.getStage())
-            ? versions.createSuccessorSource()
-            : held -> version;
     tables.forEach(
         (table, rows) ->
             table.writeRows(
@@ -216,18 +210,30 @@ final class PendingChanges {
                   MigrationBacklog.TableObserver observer =
                       backlog.findObserver(requireNonNull(table.getTable()).getId());
                   for (PendingRow row : rows) {
-                    updates.accept(
-                        row.saveChange(
-                            table,
-                            versions,
-                            createVersion.apply(row.getInitialVersion()),
-                            writer,
-                            observer));
+                    updates.accept(row.saveChange(table, versions, version, writer, observer));
                   }
                 }));
   }
 
   /** Removes the events, and returns their net effects by table id and key. */
+  /**
+   * Returns the changes of a named migration's DELETE at {@code stage}, in place of {@link
+   * #saveChanges}. Its statement must have been rolled back, so that the rows have their values.
+   */
+  List<RowUpdate> takeRetainingChanges(TableStore store, int stage) {
+    List<RowUpdate> updates = new ArrayList<>();
+    takeRows()
+        .forEach(
+            (tableId, rows) -> {
+              if (!CatalogTable.isLocalId(tableId)) {
+                rows.values()
+                    .forEach(
+                        row -> updates.add(row.toRetainingChange(store.getRows(tableId), stage)));
+              }
+            });
+    return updates;
+  }
+
   private Map<ByteString, Map<ByteString, PendingRow>> takeRows() {
     Map<ByteString, Map<ByteString, PendingRow>> rowsByTable = new LinkedHashMap<>();
     // REPLACE deletes a visible row and inserts it again, which replicates as an update.

@@ -15,7 +15,7 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link LocalTransaction} that runs a named migration, or migrates late rows. */
@@ -66,9 +66,13 @@ final class PendingMigration {
    * Runs {@code statements} against the group's schema, unless that has the migration {@code name}.
    * The first call of a name on this device removes the declarations of the previous app version.
    * After an exception, roll back.
+   *
+   * @param execute runs a statement, and returns those of its changes that it has not saved
    */
   MigrationOutcome runMigration(
-      String name, List<MigrationStatement> statements, Consumer<ParsedStatement> execute) {
+      String name,
+      List<MigrationStatement> statements,
+      Function<ParsedStatement, List<RowUpdate>> execute) {
     if (name.isEmpty()) {
       throw new InvalidRequestException("The migration's name is empty");
     }
@@ -84,12 +88,20 @@ final class PendingMigration {
     try (RowMigrator migrator = createMigrator()) {
       migrator.processBacklog(Integer.MAX_VALUE);
       NamedMigrationRunner runner =
-          new NamedMigrationRunner(store, schema, versions, merger, migrator, execute, name);
+          new NamedMigrationRunner(
+              store,
+              schema,
+              versions,
+              merger,
+              migrator,
+              statement -> migrator.applyUpdates(execute.apply(statement)),
+              name);
       runner.runStatements(statements);
       schema.finishRebuilds();
+      migrator.processBacklog(Integer.MAX_VALUE);
       recordCall(store.getCatalog().getMigrations().findOrdinal(name));
-      return runner.hasReusedColumnName()
-          ? MigrationOutcome.CONVERTED_IN_PLACE
+      return runner.hasReusedColumnName() || runner.hasDeleteRule()
+          ? MigrationOutcome.APPLIED_AT_LEVEL_2
           : MigrationOutcome.APPLIED;
     } finally {
       isRunning = false;

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.migration.RuleGuard;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -225,6 +227,29 @@ final class PendingRow {
     row = Collections.emptyList();
     return RowUpdate.forChange(table.getId(), key, held, change)
         .withAmounts(new HashMap<>(amounts));
+  }
+
+  /** Returns this delete or foreign key action in a form that {@link RetainedRow} can revert. */
+  RowUpdate toRetainingChange(TableRows rows, int stage) {
+    RowState held = rows.readState(key);
+    Map<String, @Nullable Object> values = new HashMap<>();
+    for (int index = 0; index < row.size(); index++) {
+      if (updatedColumns.contains(table.getValueColumns().get(index).id())) {
+        values.put(table.getStoredColumns().get(index).id(), row.get(index));
+      }
+    }
+    if (kind != Base.Kind.NONE && kind != Base.Kind.DELETE) {
+      throw RuleGuard.createRefusal(
+          "change a key by a foreign key action",
+          "delete the rows of " + table.getName() + " first");
+    }
+    return RowUpdate.forChange(
+        table.getId(),
+        key,
+        held,
+        kind == Base.Kind.DELETE
+            ? RetainedRow.createDelete(held, stage)
+            : RetainedRow.createAction(held, values, stage));
   }
 
   /**

@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -127,14 +128,28 @@ public final class ConflictLog {
     connection.execute("DELETE FROM _dundb_conflicts WHERE id = ?", id);
   }
 
-  /** Removes the DELETED conflicts of a row that has been restored with those values. */
-  public void dismissDeletedValues(ByteString tableId, ByteString key) {
-    changed = true;
-    connection.execute(
-        "DELETE FROM _dundb_conflicts WHERE kind = ? AND key = ? AND instr(lost_values, ?)",
-        TableConflict.Kind.DELETED.name(),
-        key,
-        tableId);
+  /** Removes the DELETED conflicts of a row whose values its restored {@code state} has. */
+  public void dismissRestoredValues(ByteString tableId, ByteString key, RowState state) {
+    for (List<Object> row :
+        connection.queryRows(
+            "SELECT id, lost_values FROM _dundb_conflicts WHERE kind = ? AND key = ?",
+            TableConflict.Kind.DELETED.name(),
+            key)) {
+      BinaryReader reader = new BinaryReader((ByteString) row.get(1));
+      Map<String, @Nullable Object> values = reader.readValues();
+      boolean isRestored = reader.hasRemaining() && reader.copyBytes().equals(tableId);
+      while (isRestored && reader.hasRemaining()) {
+        String storedId = reader.readText();
+        Object value = values.get(reader.readText());
+        Cell cell = state.findVisibleCell(storedId);
+        isRestored =
+            Increments.findSum(state, storedId) != null
+                || (cell != null && Objects.equals(cell.value(), value));
+      }
+      if (isRestored) {
+        dismissConflict((Long) row.get(0));
+      }
+    }
   }
 
   void recordConflict(

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
@@ -12,9 +13,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks how long this device has held the hidden rows of each dropped table. They are retained,
- * because a demotion that arrives late can void the drop. Afterward an admin deletes them, so that
- * they leave the file and the snapshots.
+ * Tracks how long this device has held the hidden rows of each dropped table, and each {@link
+ * RetainedRow}. They are retained, because a demotion that arrives late can void the drop, and a
+ * late edit can revert a migration's DELETE. Afterward an admin deletes them, so that they leave
+ * the file and the snapshots.
  */
 public final class DropRetention {
   public static final long RETENTION_MILLIS = TimeUnit.DAYS.toMillis(30);
@@ -45,10 +47,13 @@ public final class DropRetention {
     return null;
   }
 
-  /** Returns the ids of the dropped tables that this device has not purged. */
+  /** Returns the ids of the tables with retained rows that this device has not purged. */
   public List<ByteString> listRetainedTables() {
     List<ByteString> tableIds = new ArrayList<>();
-    for (CatalogTable table : store.getCatalog().getDroppedTables()) {
+    for (CatalogTable table :
+        store.getCatalog().getMigrations().hasDeletes()
+            ? store.getCatalog().getAllTables()
+            : store.getCatalog().getDroppedTables()) {
       if (store.readProperty(getRetainedProperty(table.getId())) != null) {
         tableIds.add(table.getId());
       }
@@ -69,7 +74,8 @@ public final class DropRetention {
             store.readProperty(keyProperty) instanceof ByteString key ? key : ByteString.EMPTY,
             MAX_BATCH_ROWS,
             row -> {
-              if (table.getDropMarks().hidesRow(row.state())) {
+              if (table.getDropMarks().hidesRow(row.state())
+                  || RetainedRow.find(row.state()) != null) {
                 rows.add(row);
               }
             });
@@ -83,7 +89,8 @@ public final class DropRetention {
     return rows;
   }
 
-  void retainRows(ByteString tableId) {
+  /** Starts the retention of the hidden rows of {@code tableId} again. */
+  public void retainRows(ByteString tableId) {
     store.writeProperty(getRetainedProperty(tableId), "retained");
     store.deleteProperty(getStartProperty(tableId));
     store.deleteProperty(getKeyProperty(tableId));

@@ -3,22 +3,20 @@ package app.dunhollow.db.tables.merge;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.RowRule;
-import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,22 +35,11 @@ public final class MigrationBacklog {
       ByteString tableId, ByteString key, Map<ByteString, Set<ByteString>> formerTargetKeys) {}
 
   /**
-   * What a row showed before a migration's DELETE from another device changed it.
+   * A row that a migration's DELETE has changed, and that may have to be restored.
    *
-   * @param values what the row showed
-   * @param assignedValues the same without increments, and those under their column's id
-   * @param unseenValues those of {@code assignedValues} that the author of that DELETE lacked
+   * @param increments those that the merges of the row have held or discarded
    */
-  public record DeletedRow(
-      ByteString tableId,
-      ByteString key,
-      Map<String, @Nullable Object> values,
-      Map<String, @Nullable Object> assignedValues,
-      Map<String, @Nullable Object> unseenValues) {
-    public boolean hasUnseenChange() {
-      return !unseenValues.isEmpty();
-    }
-  }
+  public record DeletedRow(ByteString tableId, ByteString key, @Nullable Cell increments) {}
 
   private static final String SCAN_PREFIX = TableStore.BACKLOG_PREFIX + "scan:";
   private static final String ROW_PREFIX = TableStore.BACKLOG_PREFIX + "row:";
@@ -129,16 +116,18 @@ public final class MigrationBacklog {
   public List<DeletedRow> takeDeletedRows() {
     List<DeletedRow> rows = new ArrayList<>();
     for (String name : listNames(DELETE_PREFIX, Integer.MAX_VALUE)) {
-      BinaryReader reader = takeProperty(name);
-      rows.add(
-          new DeletedRow(
-              reader.copyBytes(),
-              reader.copyBytes(),
-              reader.readValues(),
-              reader.readValues(),
-              reader.readValues()));
+      rows.add(readDeletedRow(takeProperty(name)));
     }
     return rows;
+  }
+
+  private static DeletedRow readDeletedRow(BinaryReader reader) {
+    return new DeletedRow(
+        reader.copyBytes(),
+        reader.copyBytes(),
+        reader.hasRemaining()
+            ? new Cell(reader.readVersionWithAuthor(), reader.readValue())
+            : null);
   }
 
   private void addEntry(
@@ -227,6 +216,9 @@ public final class MigrationBacklog {
 
     /** Call for each {@code change} of a row, which turns {@code before} into {@code after}. */
     public void observeChange(ByteString key, RowState before, RowState change, RowState after) {
+      if (migrations.hasDeletes()) {
+        observeDelete(key, before, change, after);
+      }
       Map<ByteString, Set<ByteString>> formerKeys = new LinkedHashMap<>(0);
       rules.forEach(
           (markColumnId, rule) -> {
@@ -252,53 +244,30 @@ public final class MigrationBacklog {
       }
     }
 
-    /** Call before the merge of {@code change}, which can come from a migration's DELETE. */
-    void observeDelete(ByteString key, RowState before, RowState change, Causality causality) {
-      if (!migrations.hasDeletes() || !before.isVisible() || !hasDeleteResult(change)) {
+    private void observeDelete(ByteString key, RowState before, RowState change, RowState after) {
+      // A visible row is examined when it is restored, and when its increments are discarded.
+      Cell increments = change.cells().get(Increments.COLUMN_ID);
+      if (!(RetainedRow.isAffected(change)
+          || (RetainedRow.isDerived(after.base().version())
+              && (!after.isVisible()
+                  || Increments.listTotals(increments).stream()
+                      .anyMatch(total -> after.base().anchor().isAfter(total.anchor())))))) {
         return;
       }
-      Map<String, @Nullable Object> values = new HashMap<>();
-      Set<String> columnIds = before.listColumns();
-      Increments.listTotals(before.cells().get(Increments.COLUMN_ID))
-          .forEach(total -> columnIds.add(total.columnId()));
-      Map<String, @Nullable Object> assignedValues = new HashMap<>();
-      Map<String, @Nullable Object> unseenValues = new HashMap<>();
-      Cell increments = Increments.extractCell(before);
-      if (increments != null) {
-        assignedValues.put(Increments.COLUMN_ID, increments.value());
-      }
-      for (String columnId : columnIds) {
-        Cell cell = before.findVisibleCell(columnId);
-        if (!columnId.startsWith(Names.INTERNAL_PREFIX)
-            && (cell != null || Increments.findSum(before, columnId) != null)) {
-          Object assigned = cell == null ? (Object) 0L : cell.value();
-          assignedValues.put(columnId, assigned);
-          values.put(columnId, Increments.addSum(before, columnId, assigned));
-        }
-        if (cell != null
-            && causality.isStoredValueConcurrent(
-                cell.version(),
-                true,
-                () ->
-                    LostWrites.computeId(table.getId(), key, columnId, cell.version().author()))) {
-          unseenValues.put(columnId, cell.value());
-        }
+      String name = DELETE_PREFIX + Bytes.encodeText(table.getId().concat(key));
+      increments = Increments.mergeCells(increments, before.cells().get(Increments.COLUMN_ID));
+      if (store.readProperty(name) instanceof ByteString stored) {
+        increments =
+            Increments.mergeCells(
+                increments, readDeletedRow(new BinaryReader(stored)).increments());
       }
       BinaryWriter writer = createWriter(table.getId(), key);
-      writer.writeValues(values);
-      writer.writeValues(assignedValues);
-      writer.writeValues(unseenValues);
-      String name = DELETE_PREFIX + Bytes.encodeText(table.getId().concat(key));
-      if (store.readProperty(name) == null) {
-        addProperty(name, writer.takeBytes());
+      if (increments != null) {
+        writer.writeBytes(increments.version().author().bytes());
+        writer.writeVersion(increments.version());
+        writer.writeValue(increments.value());
       }
-    }
-
-    private boolean hasDeleteResult(RowState change) {
-      return (change.base().kind() == Base.Kind.DELETE
-              && migrations.isDeleteResult(change.base().version()))
-          || change.cells().values().stream()
-              .anyMatch(cell -> migrations.isDeleteResult(cell.version()));
+      addProperty(name, writer.takeBytes());
     }
 
     /** Of two concurrent totals, the merge can keep the one from the older inputs. */

@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -251,7 +252,9 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   }
 
   private Version checkOwnVersion(Version version) {
-    checkData(version.author().equals(author), "a change names another author");
+    checkData(
+        version.author().equals(author) || RetainedRow.isDerived(version),
+        "a change names another author");
     return version;
   }
 

@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.storage.TransactionManifest;
@@ -70,7 +71,9 @@ public final class PayloadEncoder {
     rowCount++;
     if (writer.getSize() <= Limits.MAX_COMMIT_BYTES) {
       writeRow(row);
-      manifest.addRow(row.tableId(), row.key(), row.change());
+      if (!RetainedRow.isAffected(row.change())) {
+        manifest.addRow(row.tableId(), row.key(), row.change());
+      }
     }
   }
 

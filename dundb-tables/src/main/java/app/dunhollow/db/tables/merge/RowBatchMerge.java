@@ -111,7 +111,6 @@ final class RowBatchMerge {
   private void mergeRow(RowWriter writer, KeyedRow row, StoredRow stored, Causality causality) {
     RowState merged = stored.state().merge(row.state());
     if (migrations != null) {
-      migrations.observeDelete(row.key(), stored.state(), row.state(), causality);
       migrations.observeChange(row.key(), stored.state(), row.state(), merged);
     }
     if (!merged.equals(stored.state())) {

@@ -7,6 +7,7 @@ import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -221,6 +222,11 @@ final class RowLosses {
     List<Increments.SessionTotal> totals =
         Increments.listTotals(state.cells().get(Increments.COLUMN_ID));
     totals.removeIf(total -> !after.base().anchor().isAfter(total.anchor()));
+    RetainedRow restored = after.isVisible() ? RetainedRow.find(after) : null;
+    if (restored != null) {
+      // The migration backlog moves them to the restored row.
+      totals.removeIf(total -> restored.ownsAnchor(after, total.anchor()));
+    }
     return totals;
   }
 

@@ -6,6 +6,7 @@ import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -29,6 +30,10 @@ public final class RuleInputs {
   private final RowRule rule;
   private final RowState state;
   private final @Nullable Cell mark;
+
+  /** That of the base, or of the insert that it repeats after a later migration's DELETE. */
+  private final Version insertVersion;
+
   private @Nullable Version latestEarlier;
   private boolean hasLaterInput;
   private int hash;
@@ -38,15 +43,20 @@ public final class RuleInputs {
     this.rule = rule;
     this.state = state;
     mark = findMark(state, markColumnId);
-    if (isEarlier(state.base().version())) {
-      addVersion(state.base().version());
+    RetainedRow restored = isEarlier(state.base().version()) ? null : RetainedRow.find(state);
+    insertVersion = restored == null ? state.base().version() : restored.baseVersion();
+    if (hasEarlierInsert()) {
+      addVersion(insertVersion);
     }
     for (String storedId : rule.inputIds().values()) {
       Cell cell = state.findVisibleCell(storedId);
       // Only an app that does not know the migration can write a column that the group has dropped.
       Cell sum = Increments.findSum(state, storedId);
       boolean isDropped = sum != null && table.findStoredColumn(storedId) == null;
-      Version version = cell == null ? state.base().version() : cell.version();
+      Version version =
+          cell == null || cell.version().equals(state.base().version())
+              ? insertVersion
+              : cell.version();
       if (isEarlier(version) || !isDropped) {
         addVersion(version);
       }
@@ -128,6 +138,10 @@ public final class RuleInputs {
         .createNext(0, author, getSalt());
   }
 
+  public boolean hasEarlierInsert() {
+    return isEarlier(insertVersion);
+  }
+
   public boolean isEarlier(Version version) {
     return MigrationStage.getStage(version) < rule.stage();
   }
@@ -148,7 +162,7 @@ public final class RuleInputs {
   /** The version of {@code sum} is that of the latest increment of any column of the row. */
   private void addSum(Cell sum, boolean isDropped) {
     if (isDropped || isEarlier(sum.version())) {
-      Version version = isEarlier(sum.version()) ? sum.version() : state.base().version();
+      Version version = isEarlier(sum.version()) ? sum.version() : insertVersion;
       latestEarlier = latestEarlier == null ? version : Version.max(latestEarlier, version);
       hash = 31 * hash + Objects.hashCode(sum.value());
     } else {

@@ -106,7 +106,7 @@ final class ColumnResults {
     }
     // An app that does not know the column inserts its default.
     if (cell.version().equals(state.base().version())
-        && inputs.isEarlier(cell.version())
+        && inputs.hasEarlierInsert()
         && isDefault(storedId, cell.value())) {
       return false;
     }
@@ -133,7 +133,7 @@ final class ColumnResults {
   /** Returns the part of a counter's result that the row's insert already accounts for. */
   private long findInitialCount(
       ByteString key, RowState state, RuleInputs inputs, Column column, int outputIndex) {
-    if (!inputs.isEarlier(state.base().version())) {
+    if (!inputs.hasEarlierInsert()) {
       return toCount(evaluateRow(key, new RowState(state.base(), Map.of())).get(outputIndex));
     }
     String storedId = rule.outputIds().get(column.id());

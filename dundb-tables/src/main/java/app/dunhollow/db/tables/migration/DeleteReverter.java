@@ -2,11 +2,11 @@ package app.dunhollow.db.tables.migration;
 
 import static java.util.Objects.requireNonNull;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
+import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
@@ -14,12 +14,12 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
-import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.ForeignKey;
-import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.sql.Names;
@@ -28,187 +28,229 @@ import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Restores the rows that another device's run of a migration has deleted for outdated values, and
- * reverts the foreign key actions of those deletes.
+ * Restores the rows that a run of a migration has deleted for outdated values, and reverts the
+ * foreign key actions of those deletes. It reads only replicated states, so all writers agree.
  */
 final class DeleteReverter {
-
   private final TableStore store;
   private final Merger merger;
-  private final MachineId author;
   private final Function<RowRule, RuleEvaluator> getEvaluator;
   private final Consumer<List<RowUpdate>> applyUpdates;
-  private final NamedMigrations migrations;
+
+  /** The group's foreign keys, under the names that this device's tables have. */
+  private final List<Relation> relations;
+
+  /** The tables with a restored row whose children have not been examined since. */
+  private final Set<ByteString> parentIds = new LinkedHashSet<>();
 
   DeleteReverter(
       TableStore store,
       Merger merger,
-      MachineId author,
       Function<RowRule, RuleEvaluator> getEvaluator,
       Consumer<List<RowUpdate>> applyUpdates) {
     this.store = store;
     this.merger = merger;
-    this.author = author;
     this.getEvaluator = getEvaluator;
     this.applyUpdates = applyUpdates;
-    migrations = store.getCatalog().getMigrations();
+    Catalog catalog = store.getCatalog();
+    relations =
+        Relation.listRelations(
+            new Catalog(catalog.getReplicated(), catalog.getOverride(), store.readCalledOrdinal()));
   }
 
-  /** A child follows its parent, so each pass restores one more level. */
   void restoreRows(List<MigrationBacklog.DeletedRow> rows) {
-    if (rows.stream().noneMatch(MigrationBacklog.DeletedRow::hasUnseenChange)) {
+    Set<ByteString> retainingTableIds = new LinkedHashSet<>();
+    for (MigrationBacklog.DeletedRow row : rows) {
+      RowState state = store.getRows(row.tableId()).readState(row.key());
+      RetainedRow retained = RetainedRow.find(state);
+      if (retained != null) {
+        applyChange(row.tableId(), row.key(), retained.moveIncrements(row.increments(), state));
+        (state.isVisible() ? parentIds : retainingTableIds).add(row.tableId());
+      }
+      restoreRow(row.tableId(), row.key());
+    }
+    retainingTableIds.forEach(new DropRetention(store)::retainRows);
+    // A child follows its parent, so each pass restores at least one more level.
+    while (!parentIds.isEmpty()) {
+      Set<ByteString> childIds = new LinkedHashSet<>();
+      for (Relation relation : relations) {
+        if (relation.parent() != null && parentIds.contains(relation.parent().getId())) {
+          childIds.add(relation.child().getId());
+        }
+      }
+      parentIds.clear();
+      childIds.forEach(this::restoreChildren);
+    }
+  }
+
+  private void restoreChildren(ByteString tableId) {
+    List<ByteString> keys = new ArrayList<>();
+    store
+        .getRows(tableId)
+        .scanStates(
+            (key, state) -> {
+              if (RetainedRow.isAffected(state)) {
+                keys.add(key);
+              }
+            });
+    keys.forEach(key -> restoreRow(tableId, key));
+  }
+
+  private void restoreRow(ByteString tableId, ByteString key) {
+    CatalogTable table = store.getCatalog().findTableById(tableId);
+    if (table == null) {
       return;
     }
-    List<Relation> relations = Relation.listRelations(store.getCatalog());
-    List<MigrationBacklog.DeletedRow> remaining = new ArrayList<>(rows);
-    boolean hasRestoredRow = true;
-    while (hasRestoredRow) {
-      hasRestoredRow = remaining.removeIf(row -> tryRestoreRow(row, relations));
+    RowState state = store.getRows(tableId).readState(key);
+    RetainedRow retained = RetainedRow.find(state);
+    if (retained != null && !state.isVisible()) {
+      RowState restore = retained.createRestore(state);
+      if (!isSpared(tableId, key, state.merge(restore), retained)) {
+        return;
+      }
+      state = applyChange(tableId, key, restore);
+      parentIds.add(tableId);
     }
-    // Another device can have restored a row first.
-    remaining.forEach(this::dismissConflictIfVisible);
+    if (state.isVisible()) {
+      RowState references = restoreReferences(tableId, key, state);
+      if (!references.isEmpty()) {
+        state = applyChange(tableId, key, references);
+        parentIds.add(tableId);
+      }
+      if (retained != null) {
+        merger.getConflicts().dismissRestoredValues(tableId, key, state);
+      }
+    }
   }
 
-  private boolean tryRestoreRow(MigrationBacklog.DeletedRow row, List<Relation> relations) {
-    CatalogTable table = store.getCatalog().findTableById(row.tableId());
-    RowState state = store.getRows(row.tableId()).readState(row.key());
-    if (table == null
-        || (!state.isVisible() && !migrations.isDeleteResult(state.base().version()))) {
+  /** Returns whether one run on all rows would have kept the row that {@code restored} shows. */
+  private boolean isSpared(
+      ByteString tableId, ByteString key, RowState restored, RetainedRow retained) {
+    int stage = MigrationStage.getStage(restored.base().version());
+    boolean hasNewParent = false;
+    for (Relation relation : listRelations(tableId)) {
+      if (relation.foreignKey().onDelete() != ForeignKey.Action.CASCADE) {
+        continue;
+      }
+      List<@Nullable Object> reference = listReference(relation, key, restored);
+      if (!reference.contains(null)) {
+        RowState parent = findParent(relation, reference);
+        if (!parent.isVisible()) {
+          return false;
+        }
+        hasNewParent |= RetainedRow.isDerived(parent.base().version());
+      }
+      hasNewParent |=
+          listStoredIds(relation).stream()
+              .map(restored.cells()::get)
+              .anyMatch(cell -> cell != null && retained.isUnseen(cell));
+    }
+    List<Cell> unseenCells =
+        restored.cells().values().stream().filter(retained::isUnseen).collect(Collectors.toList());
+    // The author of a write after the migration has kept the row in its run, or received it later.
+    if (unseenCells.stream()
+        .map(Cell::version)
+        .anyMatch(
+            version ->
+                !MigrationStage.isResult(version) && MigrationStage.getStage(version) > stage)) {
+      return true;
+    }
+    for (RowRule rule : store.getCatalog().getMigrations().getRules(tableId)) {
+      if (rule.kind() == ParsedStatement.Kind.DELETE && rule.stage() == stage) {
+        return (hasNewParent
+                || !unseenCells.isEmpty()
+                || restored.cells().containsKey(Increments.COLUMN_ID))
+            && !matchesRule(rule, key, restored);
+      }
+    }
+    return hasNewParent;
+  }
+
+  private boolean matchesRule(RowRule rule, ByteString key, RowState state) {
+    try {
+      return getEvaluator.apply(rule).evaluateRow(key, state).isEmpty();
+    } catch (InvalidSqlException
+        | InvalidRequestException
+        | LimitExceededException
+        | UnsupportedSchemaException e) {
+      // A condition that fails for these values does not select them.
       return false;
     }
-    Set<String> restoredIds = new HashSet<>();
-    boolean lacksParent = false;
-    for (Relation relation : relations) {
-      if (relation.child().getId().equals(table.getId()) && relation.parent() != null) {
-        List<@Nullable Object> reference = listReference(row, table, relation);
-        RowState parent = reference.contains(null) ? null : findParent(relation, reference);
-        if (parent != null
-            && parent.isVisible()
-            && migrations.isDeleteResult(parent.base().version())) {
-          relation
-              .foreignKey()
-              .columns()
-              .forEach(id -> restoredIds.add(table.getColumnHistory().getStoredId(id)));
-        }
-        lacksParent |=
-            parent != null
-                && !parent.isVisible()
-                && relation.foreignKey().onDelete() == ForeignKey.Action.CASCADE;
+  }
+
+  /** Returns the change that reverts each foreign key action whose parent has been restored. */
+  private RowState restoreReferences(ByteString tableId, ByteString key, RowState state) {
+    Map<String, Cell> restoredCells = new HashMap<>();
+    for (Relation relation : listRelations(tableId)) {
+      Map<String, Cell> cells = new HashMap<>();
+      for (String storedId : listStoredIds(relation)) {
+        Optional.ofNullable(RetainedRow.findFormerReference(state, storedId))
+            .ifPresent(cell -> cells.put(storedId, cell));
+      }
+      if (cells.isEmpty()) {
+        continue;
+      }
+      List<@Nullable Object> reference =
+          listReference(relation, key, state.merge(new RowState(Base.NONE, cells)));
+      if (!reference.contains(null) && RetainedRow.isAffected(findParent(relation, reference))) {
+        restoredCells.putAll(cells);
       }
     }
-    RowState change;
-    if (state.isVisible()) {
-      change = restoreReferences(row, state, restoredIds);
-    } else {
-      Version delete = state.base().version();
-      Map<String, @Nullable Object> values = new HashMap<>(row.assignedValues());
-      values.remove(Increments.COLUMN_ID);
-      // Only one of several concurrent restores keeps its base, but all keep their cells.
-      Map<String, Cell> edits = new HashMap<>();
-      row.unseenValues()
-          .forEach(
-              (storedId, value) -> {
-                if (!storedId.startsWith(Names.INTERNAL_PREFIX)
-                    && !state.cells().containsKey(storedId)) {
-                  edits.put(storedId, new Cell(createSuccessor(createSuccessor(delete)), value));
-                }
-              });
-      boolean isSpared =
-          !lacksParent
-              && (row.hasUnseenChange() || !restoredIds.isEmpty())
-              && !matchesDelete(row, state);
-      change =
-          isSpared
-              ? new RowState(
-                  new Base(
-                      Base.Kind.INSERT_IF_ABSENT, delete, createSuccessor(delete), delete, values),
-                  edits)
-              : RowState.EMPTY;
-    }
-    RowState restored = state.merge(change);
-    if (restored.isVisible()
-        && migrations.isDeleteResult(restored.base().version())
-        && row.assignedValues().get(Increments.COLUMN_ID) instanceof ByteString totals) {
-      // The DELETE has removed them, and another device's restore can lack some.
-      Cell cell =
-          Increments.moveTotals(totals, restored, createSuccessor(restored.base().version()));
-      if (cell != null) {
-        Map<String, Cell> cells = new HashMap<>(change.cells());
-        cells.put(Increments.COLUMN_ID, cell);
-        change = new RowState(change.base(), cells);
-      }
-    }
+    return new RowState(Base.NONE, restoredCells);
+  }
+
+  /** Returns the new state of the row. */
+  private RowState applyChange(ByteString tableId, ByteString key, RowState change) {
     if (!change.isEmpty()) {
-      applyUpdates.accept(List.of(new RowUpdate(row.tableId(), row.key(), change, Set.of())));
-      dismissConflictIfVisible(row);
+      applyUpdates.accept(List.of(new RowUpdate(tableId, key, change, Set.of())));
     }
-    return !change.isEmpty();
+    return store.getRows(tableId).readState(key);
   }
 
-  private RowState restoreReferences(
-      MigrationBacklog.DeletedRow row, RowState state, Set<String> storedIds) {
-    Map<String, Cell> cells = new HashMap<>();
-    for (String storedId : storedIds) {
-      Cell cell = state.cells().get(storedId);
-      Object value = row.values().get(storedId);
-      if (cell != null
-          && migrations.isDeleteResult(cell.version())
-          && !Objects.equals(cell.value(), value)) {
-        cells.put(storedId, new Cell(createSuccessor(cell.version()), value));
-      }
-    }
-    return new RowState(Base.NONE, cells);
+  private List<Relation> listRelations(ByteString childId) {
+    return relations.stream()
+        .filter(relation -> relation.child().getId().equals(childId) && relation.parent() != null)
+        .collect(Collectors.toList());
   }
 
-  /**
-   * Returns whether the statement that has left the tombstone of {@code state} deletes {@code row}.
-   */
-  private boolean matchesDelete(MigrationBacklog.DeletedRow row, RowState state) {
-    RowState former =
-        new RowState(Base.forInsert(state.base().version(), row.values()), state.cells());
-    for (RowRule rule : migrations.getRules(row.tableId())) {
-      try {
-        if (rule.kind() == ParsedStatement.Kind.DELETE
-            && rule.stage() == MigrationStage.getStage(state.base().version())
-            && getEvaluator.apply(rule).evaluateRow(row.key(), former).isEmpty()) {
-          return true;
-        }
-      } catch (InvalidSqlException
-          | InvalidRequestException
-          | LimitExceededException
-          | UnsupportedSchemaException e) {
-        // A condition that fails for these values does not select them.
-      }
-    }
-    return false;
+  private static List<String> listStoredIds(Relation relation) {
+    return relation.foreignKey().columns().stream()
+        .map(relation.child().getColumnHistory()::getStoredId)
+        .collect(Collectors.toList());
   }
 
   private static List<@Nullable Object> listReference(
-      MigrationBacklog.DeletedRow row, CatalogTable table, Relation relation) {
+      Relation relation, ByteString key, RowState state) {
+    CatalogTable table = relation.child();
     List<@Nullable Object> values = new ArrayList<>();
-    List<Object> key = RowKeys.decodeKey(row.key());
+    List<Object> keyValues = RowKeys.decodeKey(key);
     for (String columnId : relation.foreignKey().columns()) {
       int keyIndex = table.getDefinition().keyIds().indexOf(columnId);
-      values.add(
-          keyIndex >= 0 && keyIndex < key.size()
-              ? key.get(keyIndex)
-              : row.values().get(table.getColumnHistory().getStoredId(columnId)));
+      Cell cell = state.findVisibleCell(table.getColumnHistory().getStoredId(columnId));
+      if (keyIndex >= 0 && keyIndex < keyValues.size()) {
+        values.add(keyValues.get(keyIndex));
+      } else {
+        values.add(cell == null ? null : cell.value());
+      }
     }
     return values;
   }
 
+  /** Returns the empty state unless a visible row has the values of {@code reference}. */
   private RowState findParent(Relation relation, List<@Nullable Object> reference) {
-    CatalogTable parent = requireNonNull(relation.parent());
+    CatalogTable parent =
+        requireNonNull(store.getCatalog().findTableById(requireNonNull(relation.parent()).getId()));
     List<List<Object>> keys =
         store
             .getConnection()
@@ -223,32 +265,5 @@ final class DeleteReverter {
     return keys.isEmpty()
         ? RowState.EMPTY
         : store.getRows(parent.getId()).readState(RowKeys.encodeKey(keys.get(0)));
-  }
-
-  private void dismissConflictIfVisible(MigrationBacklog.DeletedRow row) {
-    if (row.hasUnseenChange()) {
-      RowState state = store.getRows(row.tableId()).readState(row.key());
-      if (state.isVisible()
-          && migrations.isDeleteResult(state.base().version())
-          && showsUnseenValues(row, state)) {
-        merger.getConflicts().dismissDeletedValues(row.tableId(), row.key());
-      }
-    }
-  }
-
-  /** Another device's restore can lack an edit that is older than the DELETE. */
-  private static boolean showsUnseenValues(MigrationBacklog.DeletedRow row, RowState state) {
-    return row.unseenValues().entrySet().stream()
-        .filter(entry -> !entry.getKey().startsWith(Names.INTERNAL_PREFIX))
-        .allMatch(
-            entry -> {
-              Cell cell = state.findVisibleCell(entry.getKey());
-              return cell != null && Objects.equals(cell.value(), entry.getValue());
-            });
-  }
-
-  private Version createSuccessor(Version version) {
-    return version.createNext(
-        0, author, MigrationStage.addToSalt(MigrationStage.getStage(version), 0));
   }
 }

@@ -80,8 +80,12 @@ public final class RowMigrator implements AutoCloseable {
   /** Processes the backlog until it is empty, or until {@code maxRowCount} rows are done. */
   public void processBacklog(int maxRowCount) {
     MigrationBacklog backlog = merger.getMigrationBacklog();
-    new DeleteReverter(store, merger, author, this::getEvaluator, this::applyUpdates)
-        .restoreRows(backlog.takeDeletedRows());
+    // The changes of a restore enter the backlog too, and then need no further one.
+    for (List<MigrationBacklog.DeletedRow> rows = backlog.takeDeletedRows();
+        !rows.isEmpty();
+        rows = backlog.takeDeletedRows()) {
+      new DeleteReverter(store, merger, this::getEvaluator, this::applyUpdates).restoreRows(rows);
+    }
     for (long rowCount = 0; rowCount < maxRowCount; ) {
       List<MigrationBacklog.Entry> entries = backlog.takeEntries(BATCH_ROW_COUNT);
       if (entries.isEmpty()) {
@@ -209,7 +213,8 @@ public final class RowMigrator implements AutoCloseable {
     return evaluators.computeIfAbsent(rule, unused -> new RuleEvaluator(rule, environment));
   }
 
-  private void applyUpdates(List<RowUpdate> updates) {
+  /** Merges {@code updates}, and passes them to the commit. */
+  public void applyUpdates(List<RowUpdate> updates) {
     if (!updates.isEmpty()) {
       // A merge takes consecutive rows of one table as a batch.
       List<RowUpdate> sorted = new ArrayList<>(updates);

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -245,34 +246,30 @@ public final class Increments {
         .toCell();
   }
 
-  /** Returns the totals that count in the visible row {@code state}; null if there are none. */
-  public static @Nullable Cell extractCell(RowState state) {
-    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
-    if (held == null) {
-      return null;
-    }
-    SortedMap<Slot, Total> totals = new TreeMap<>(held.bySlot());
-    totals
-        .keySet()
-        .removeIf(
-            slot ->
-                slot.sessionId() == ASSIGNED_VALUE_SESSION_ID
-                    && state.cells().containsKey(slot.columnId()));
-    return new Increments(
-            new TreeMap<>(Map.of(state.base().anchor(), new Totals(held.version(), totals))))
-        .toCell();
-  }
-
   /**
-   * Returns the cell that adds the totals in {@code extracted}, the value of {@link #extractCell},
-   * to the row {@code state} of another anchor; null if that has them all. They keep their
-   * sessions, so that each counts once, however many devices move it.
+   * Returns the cell that adds the totals of {@code source} whose anchor {@code isMoved} to {@code
+   * anchor} of {@code state}; null if that has them all. They keep their sessions, so that each
+   * counts once, however many devices move it.
    */
-  public static @Nullable Cell moveTotals(ByteString extracted, RowState state, Version version) {
-    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
+  static @Nullable Cell moveTotals(
+      @Nullable Cell source,
+      Predicate<Version> isMoved,
+      RowState state,
+      Version anchor,
+      Version version) {
+    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(anchor);
     Map<Slot, Total> heldTotals = held == null ? Map.of() : held.bySlot();
     SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
-    parseValue(extracted).byAnchor.values().forEach(moved -> totals.putAll(moved.bySlot()));
+    parseCell(source)
+        .byAnchor
+        .forEach(
+            (former, moved) -> {
+              if (isMoved.test(former)) {
+                moved
+                    .bySlot()
+                    .forEach((slot, total) -> totals.merge(slot, total, Total::selectLater));
+              }
+            });
     totals
         .entrySet()
         .removeIf(
@@ -281,8 +278,12 @@ public final class Increments {
                     && heldTotals.get(entry.getKey()).count() >= entry.getValue().count());
     return totals.isEmpty()
         ? null
-        : new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
-            .toCell();
+        : new Increments(new TreeMap<>(Map.of(anchor, new Totals(version, totals)))).toCell();
+  }
+
+  /** Returns the union of the totals in two cells; null if it is empty. */
+  public static @Nullable Cell mergeCells(@Nullable Cell first, @Nullable Cell second) {
+    return mergeCells(first, second, Version.ZERO);
   }
 
   /**

@@ -3,7 +3,6 @@ package app.dunhollow.db.tables.schema;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.tables.row.MigrationStage;
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
@@ -11,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +25,7 @@ public final class NamedMigrations {
   private final Map<String, Integer> ordinals = new LinkedHashMap<>();
   private final Map<ByteString, List<RowRule>> rulesBySource = new HashMap<>();
   private final List<MigrationRecord> ruleRecords = new ArrayList<>();
-  private final Set<Integer> deleteStages = new HashSet<>();
+  private boolean hasDeletes;
 
   private NamedMigrations(List<MigrationRecord> records) {
     this.records = records;
@@ -41,9 +39,7 @@ public final class NamedMigrations {
       if (rule != null && (rule.kind() == ParsedStatement.Kind.DELETE || !hasEqualRule(rule))) {
         ruleRecords.add(record);
         rulesBySource.computeIfAbsent(rule.sourceId(), id -> new ArrayList<>()).add(rule);
-        if (rule.kind() == ParsedStatement.Kind.DELETE) {
-          deleteStages.add(rule.stage());
-        }
+        hasDeletes |= rule.kind() == ParsedStatement.Kind.DELETE;
       }
     }
   }
@@ -82,12 +78,7 @@ public final class NamedMigrations {
   }
 
   public boolean hasDeletes() {
-    return !deleteStages.isEmpty();
-  }
-
-  /** Returns whether a DELETE of a migration, or its foreign key action, has {@code version}. */
-  public boolean isDeleteResult(Version version) {
-    return deleteStages.contains(MigrationStage.getStage(version));
+    return hasDeletes;
   }
 
   /** Returns whether a migration after {@code ordinal} computes the column {@code storedId}. */
