@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether a device can erase its copy of a group without a loss to the other members. */
 public final class ForgetCheck {
+  private static final String LAST_COPY_REFUSAL =
+      "This device may hold the last copy of changes that other members lack; retry when a writer is reachable, or join the group again";
+
   private final ReplicaState state;
   private final Durability durability;
   private final Set<MachineId> remainingWriters;
@@ -52,15 +55,16 @@ public final class ForgetCheck {
     }
 
     if (!membership.getHosts().isEmpty()) {
-      return durability.isFormerMember() || durability.isReplicated()
+      if (durability.isFormerMember()) {
+        return holdsUnhostedCommit() ? LAST_COPY_REFUSAL : null;
+      }
+      return durability.isReplicated()
           ? null
           : "The hosts lack changes that this device holds; wait for their replication";
     }
     List<Endpoint> peers = listOtherDevices();
     if (durability.isFormerMember()) {
-      return mayHoldLastCopy(peers)
-          ? "This device may hold the last copy of changes that other members lack; retry when a writer is reachable, or join the group again"
-          : null;
+      return mayHoldLastCopy(peers) ? LAST_COPY_REFUSAL : null;
     }
     return !peers.isEmpty() && (!durability.isReplicated() || mayHoldLastCopy(peers))
         ? "This device may hold the last copy of changes or keys that other members lack; sync with another writer"
@@ -73,6 +77,18 @@ public final class ForgetCheck {
         && state.getMembership().isDeleted()
         && state.getMembership().getHosts().isEmpty()
         && listOtherDevices().isEmpty();
+  }
+
+  /**
+   * Returns whether this former member stored a commit as a writer, on which its author may have
+   * relied, and no host or remaining writer is known to hold it.
+   */
+  private boolean holdsUnhostedCommit() {
+    long safePosition = Math.max(durability.getHostedPosition(), durability.getHandoverPosition());
+    return state.getAncestry().getTipsAfter(safePosition).stream()
+            .anyMatch(
+                tip -> !tip.chain().control() && !state.getMachine().hasKey(tip.chain().author()))
+        && findLastWriterPosition(state) > safePosition;
   }
 
   private List<Endpoint> listOtherDevices() {

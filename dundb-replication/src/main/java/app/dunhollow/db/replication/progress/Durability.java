@@ -99,7 +99,7 @@ public final class Durability {
   public void recordHandover(MachineId peer, long position) {
     if (position > record.getHandoverPosition()
         && isFormerMember()
-        && state.getMembership().isWriter(peer)) {
+        && state.getMembership().isTrustedForwarder(peer)) {
       updateRecord(record.toBuilder().setHandoverPosition(position));
     }
   }

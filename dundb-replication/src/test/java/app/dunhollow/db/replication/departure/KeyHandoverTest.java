@@ -27,7 +27,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device that has left grants its keys to the members that lack them, and to nobody else. */
 class KeyHandoverTest {
@@ -229,7 +228,6 @@ class KeyHandoverTest {
   }
 
   @Test
-  @ExpectedToFail("With hosts, the check of a removed device covers only its own commits")
   void removedAuthorAndRemovedHolderCannotBothForgetAHostedGroup() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine holder = group.addMember(group.founder, Role.ADMIN);
@@ -250,6 +248,25 @@ class KeyHandoverTest {
                 || holder.requestForgetRefusal() != null)
         .as("a copy of the row remains")
         .isTrue();
+  }
+
+  @Test
+  void removedHolderMayForgetOnceTheAuthorHasReachedTheHosts() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine holder = group.addMember();
+    TestMachine author = group.addMember();
+    group.separateFromFounderAndHosts(List.of(author, holder));
+    author.writeRow("row");
+    group.assertWithin(60_000, () -> holder.disk.getRows().contains("row"));
+    author.powerOff();
+    group.founder.removeDevice(holder);
+    group.healAfterQuietPeriod();
+    assertThat(holder.requestForgetRefusal()).contains("last copy");
+
+    author.start();
+    group.waitUntilQuiet();
+
+    assertThat(holder.requestForgetRefusal()).isNull();
   }
 
   @Test
