@@ -21,6 +21,7 @@
     <module>dundb-replication</module>
     <module>dundb-tables</module>
     <module>dundb-transport</module>
+    <module>dundb-hibernate</module>
     <module>dundb-client</module>
     <module>dundb-jdbc-tools</module>
     <module>dundb-host</module>
@@ -33,6 +34,7 @@
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <hibernate.version>7.4.17.Final</hibernate.version>
     <maven.compiler.release>17</maven.compiler.release>
     <protobuf.version>4.36.2</protobuf.version>
     <jline.version>4.6.0</jline.version>

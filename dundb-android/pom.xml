@@ -22,6 +22,12 @@
     <dependency>
       <groupId>app.dunhollow</groupId>
       <artifactId>dundb-client</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>app.dunhollow</groupId>
+          <artifactId>dundb-hibernate</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- An app needs these annotations only to compile. -->
     <dependency>

@@ -24,6 +24,12 @@
       <artifactId>dundb-transport</artifactId>
     </dependency>
     <dependency>
+      <groupId>app.dunhollow</groupId>
+      <artifactId>dundb-hibernate</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
       <groupId>org.jdbi</groupId>
       <artifactId>jdbi3-core</artifactId>
       <version>3.55.0</version>

@@ -11,7 +11,6 @@
   <description>Tests of migration tools, object mappers and code generators on DunDB's JDBC.</description>
 
   <properties>
-    <hibernate.version>7.4.17.Final</hibernate.version>
   </properties>
 
   <dependencies>

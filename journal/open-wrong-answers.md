@@ -22,14 +22,4 @@ An ordinary transaction does not say that it is a migration, and further inferen
 
 ## Hibernate's LocalDateTime
 
-The driver [cannot tell it from a `Timestamp`](bugs/hibernate-default-time-values.md). A prototype registered a `TypeContributor`, which the client's jar
-could provide as a service. It replaced `LocalDateTimeJavaType` by one that converts in UTC, so that values stay integers. With Hibernate 7.4, a value of 09:00 gave:
-
-| Value | Read as | Found by `= :value` in HQL and in a native query |
-| --- | --- | --- |
-| Written by the prototype in New York, read in Berlin | 09:00 | Yes |
-| Stored earlier in New York, read in New York | 14:00 | No |
-
-It was not kept, because it shifts the stored values of every app, also of those that never leave one zone. Two variants remain. A zone that is stored
-in the group keeps those apps' values, but shifts the values of each member in another zone, on that member's own device too. Applying the
-contributor only in groups that were founded at feature level 2 shifts nothing, and is the next to try; it needs that level in the founding record.
+[Fixed for new groups](bugs/hibernate-default-time-values.md). An earlier group's integers do not name their writer's zone.

@@ -5,13 +5,12 @@
   merged entity with a `@Version Instant` is stale.
 - **Cause:** Hibernate binds these values as `Timestamp` and `Date`, whose documented forms are whole milliseconds. Its
   SQLite dialect assumes text and microseconds.
-- **Fix:** None. The `LocalDateTime` is an open bug, because no stored value may depend on the writer's zone.
-  The driver alone cannot fix it. For a `LocalDateTime` it gets the same `setTimestamp` and `getTimestamp` calls as
-  for a `Timestamp`, which must read back as the same instant in every zone. The dialect's SQL is valid, and has SQLite's
-  result. DunDB promises to work with Hibernate as a SQLite database, and a plain file with sqlite-jdbc has all four
-  symptoms. The manual gives the setting and the annotation that remove them.
-- **Test:** `HibernateTimeTest` compares both databases, checks that advice, and marks the open bug.
-- **Cost:** None.
+- **Fix:** The driver gets the same calls for a `LocalDateTime` as for a `Timestamp`, which must keep its instant. So `dundb-hibernate` registers a type that binds it as text,
+  and asks each statement's connection whether its group has that form. The founding record decides, so no stored value moves and no two devices disagree.
+  For the other three symptoms, which plain SQLite has too, the manual gives a setting and an annotation.
+- **Test:** `HibernateTimeTest`.
+- **Still open:** Earlier groups keep instants. A prototype that converted them in UTC read a stored 09:00 as 14:00, and no longer found it by `=`.
+- **Cost:** A jar of two classes, and a scan of an import's date-time columns. An import decides by the presence of such text.
 - **Alternatives:** A dialect or a default setting of DunDB's own would modify Hibernate, and mix two forms in each existing
   column, which [deletes rows](hibernate-setting-mixes-date-forms.md). No migration can convert them, because neither the
   Java type nor the writer's zone is stored.

@@ -120,13 +120,13 @@ public final class DefaultDevice implements Device {
 
   @Override
   public Group createGroup(String name, List<String> schema) {
-    return registry.foundGroup(createFounding(null), name, schema, null);
+    return registry.foundGroup(createFounding(null, true), name, schema, null);
   }
 
   @Override
   public RecoverableGroup createRecoverableGroup(String name, List<String> schema) {
     RecoveryKey key = RecoveryKey.generate(machine.environment().random());
-    Founding founding = createFounding(key.getPublicKey());
+    Founding founding = createFounding(key.getPublicKey(), true);
     String keyText = key.toInvitation(founding).encode();
     return new RecoverableGroup(registry.foundGroup(founding, name, schema, null), keyText);
   }
@@ -136,7 +136,10 @@ public final class DefaultDevice implements Device {
     try (DatabaseImporter importer = new DatabaseImporter(sqliteFile, machine.environment())) {
       List<String> schema = importer.readSchema();
       return registry.foundGroup(
-          createFounding(null), name, List.of(), engine -> importer.copyDatabase(engine, schema));
+          createFounding(null, importer.hasLocalDateTimeText()),
+          name,
+          List.of(),
+          engine -> importer.copyDatabase(engine, schema));
     }
   }
 
@@ -274,7 +277,8 @@ public final class DefaultDevice implements Device {
             (synced, failure) -> Arrays.asList(waits).forEach(wait -> wait.cancel(false)));
   }
 
-  private Founding createFounding(@Nullable MachineId recoveryKey) {
+  private Founding createFounding(
+      @Nullable MachineId recoveryKey, boolean allowsLocalDateTimeText) {
     Preloader.cancelWarmUp();
     Machine founder = machine.selectFoundingKey();
     return Arguments.parseArgument(
@@ -285,6 +289,7 @@ public final class DefaultDevice implements Device {
                 founder.network().getLocalAddresses(),
                 registry.getFleet(),
                 recoveryKey,
+                allowsLocalDateTimeText && machine.features().getAllowedLevel() >= 2,
                 machine.environment().random()));
   }
 }

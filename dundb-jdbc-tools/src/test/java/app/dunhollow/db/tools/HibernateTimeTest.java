@@ -3,6 +3,7 @@ package app.dunhollow.db.tools;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.Device;
+import app.dunhollow.db.Group;
 import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.sqlite.SQLiteDataSource;
 
@@ -76,18 +79,64 @@ class HibernateTimeTest {
   }
 
   @Test
-  @ExpectedToFail("Hibernate binds a LocalDateTime as a Timestamp, which is stored as an instant")
   void defaultSettingsKeepALocalDateTimeInAnotherZone() {
-    assertThat(measureOutcome(dataSource, Map.of()).hourInBerlin()).isEqualTo(9);
+    assertThat(measureOutcome(dataSource, Map.of())).isEqualTo(new Outcome(9, "null", 0, false));
+    assertThat(device.getGroups().get(0).getStatus().featureLevel()).isEqualTo(2);
   }
 
   @Test
-  void defaultSettingsHaveTheLimitsOfPlainSqlite() {
+  void defaultSettingsFindALocalDateTimeThatTheReadersZoneSkips() {
+    Meeting meeting = new Meeting();
+    meeting.start = LocalDateTime.of(2027, 3, 28, 2, 30);
+    try (SessionFactory sessions = buildSessionFactory(dataSource, Map.of())) {
+      TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+      sessions.inTransaction(session -> session.persist(meeting));
+      TimeZone.setDefault(TimeZone.getTimeZone("Europe/Berlin"));
+
+      assertThat(queryValue(sessions, "from meetings", Meeting.class).start)
+          .isEqualTo(meeting.start);
+      assertThat(countMeetingsAt(sessions, meeting.start)).containsExactly(1L, 1L);
+    }
+  }
+
+  @Test
+  void groupOfTheFormerLevelKeepsTheFormOfPlainSqlite() {
     SQLiteDataSource sqlite = new SQLiteDataSource();
     sqlite.setUrl("jdbc:sqlite:" + directory.resolve("plain.db"));
-    assertThat(measureOutcome(dataSource, Map.of()))
+
+    assertThat(measureOutcome(foundGroupAtLevelOne().getDataSource(), Map.of()))
         .isEqualTo(measureOutcome(sqlite, Map.of()))
         .isEqualTo(new Outcome(15, "null", 0, false));
+  }
+
+  @Test
+  @ExpectedToFail("The stored instants do not say in which zone they were written")
+  void groupOfTheFormerLevelKeepsALocalDateTimeInAnotherZone() {
+    assertThat(measureOutcome(foundGroupAtLevelOne().getDataSource(), Map.of()).hourInBerlin())
+        .isEqualTo(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storedValueKeepsItsFormInAnUpgradeAndAnImport(boolean isFoundedAtLevelOne) {
+    Group group = isFoundedAtLevelOne ? foundGroupAtLevelOne() : device.getGroups().get(0);
+    try (SessionFactory sessions = buildSessionFactory(group.getDataSource(), Map.of())) {
+      sessions.inTransaction(session -> session.persist(new Meeting()));
+    }
+    group.exportDatabase(directory.resolve("export.db"));
+    device.close();
+    device = Device.builder(directory.resolve(isFoundedAtLevelOne ? "capped" : "device")).open();
+    device.getGroups().get(0).requireFeatureLevel(2);
+    device.importGroup("Copy", directory.resolve("export.db"));
+
+    assertThat(device.getGroups())
+        .hasSize(2)
+        .allSatisfy(
+            each -> {
+              try (SessionFactory sessions = buildSessionFactory(each.getDataSource(), Map.of())) {
+                assertThat(countMeetingsAt(sessions, new Meeting().start)).containsExactly(1L, 1L);
+              }
+            });
   }
 
   @Test
@@ -154,6 +203,25 @@ class HibernateTimeTest {
     try (SessionFactory sessions = buildSessionFactory(dataSource, Map.of())) {
       assertThat(persistAndMerge(sessions, new Note())).isTrue();
     }
+  }
+
+  private Group foundGroupAtLevelOne() {
+    device.close();
+    device = Device.builder(directory.resolve("capped")).maxFeatureLevel(1).open();
+    return device.createGroup("Home", List.of());
+  }
+
+  /** Returns the results of an HQL query and of a native one. */
+  private static List<Long> countMeetingsAt(SessionFactory sessions, LocalDateTime start) {
+    String sql = "select count(*) from meetings where start = :start";
+    return sessions.fromTransaction(
+        session ->
+            List.of(
+                session.createQuery(sql, Long.class).setParameter("start", start).getSingleResult(),
+                session
+                    .createNativeQuery(sql, Long.class)
+                    .setParameter("start", start)
+                    .getSingleResult()));
   }
 
   private static Outcome measureOutcome(DataSource source, Map<String, String> settings) {

@@ -9,8 +9,17 @@ import java.util.List;
  * Below that level, a machine with a cap is outdated too.
  */
 public record FeatureLevelStatus(
-    int level, List<MachineId> outdatedDevices, List<MachineId> outdatedHosts) {
+    int level,
+    List<MachineId> outdatedDevices,
+    List<MachineId> outdatedHosts,
+    boolean storesLocalDateTimesAsText) {
   /** The status before the founding record, and on a host. */
   public static final FeatureLevelStatus INITIAL =
       new FeatureLevelStatus(FeatureSet.BASE_LEVEL, List.of(), List.of());
+
+  /** Creates the status of a group whose founding record selects no later form of values. */
+  public FeatureLevelStatus(
+      int level, List<MachineId> outdatedDevices, List<MachineId> outdatedHosts) {
+    this(level, outdatedDevices, outdatedHosts, false);
+  }
 }

@@ -46,6 +46,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
   private final EngineLease lease;
   private final GroupEngine engine;
   private final MigrationToolState migrationTool = new MigrationToolState();
+  private final LocalDateTimeForm localDateTimeForm;
   private final Set<JdbcStatement<?>> openStatements = ConcurrentHashMap.newKeySet();
   private volatile @Nullable EngineTransaction transaction;
   private volatile @Nullable ReadTransaction readTransaction;
@@ -64,6 +65,11 @@ final class JdbcConnection extends JdbcObject<Connection> {
     super(Connection.class);
     this.lease = lease;
     engine = lease.getEngine();
+    localDateTimeForm = new LocalDateTimeForm(engine);
+  }
+
+  public @Nullable String getClientInfo(String name) {
+    return LocalDateTimeForm.PROPERTY_NAME.equals(name) ? localDateTimeForm.reportForm() : null;
   }
 
   public Statement createStatement() {
@@ -299,6 +305,7 @@ final class JdbcConnection extends JdbcObject<Connection> {
         target -> {
           executions.clear();
           migrationTool.prepareTransaction(target);
+          localDateTimeForm.prepareWrite();
           long rowid = lastRowid;
           for (SqlStatement statement : statements) {
             QueryResult result = target.execute(replaceRowidCalls(statement, rowid, target));

@@ -130,6 +130,25 @@ public final class DatabaseImporter implements AutoCloseable {
     return schema;
   }
 
+  /**
+   * Returns whether a TIMESTAMP or DATETIME column has a date-time as text without an offset, as in
+   * the export of a group that stores Hibernate's in that form.
+   */
+  public boolean hasLocalDateTimeText() {
+    return source
+        .queryRows(
+            "SELECT t.name, c.name FROM sqlite_master t, pragma_table_info(t.name) c WHERE t.type = 'table' AND t.rootpage > 0 AND (c.type LIKE 'timestamp%' OR c.type LIKE 'datetime%')")
+        .stream()
+        .anyMatch(
+            column ->
+                source.queryValue(
+                        String.format(
+                            "SELECT 1 FROM %s WHERE %s GLOB '????-??-??T??:?[0-9]*' AND substr(%2$s, 17) NOT GLOB '*[Z+-]*' LIMIT 1",
+                            Names.quote((String) column.get(0)),
+                            Names.quote((String) column.get(1))))
+                    != null);
+  }
+
   /** Adds {@code schema}, from {@link #readSchema}, and all rows, in commits of bounded size. */
   public void copyDatabase(GroupEngine engine, List<String> schema) {
     for (int start = 0; start < schema.size(); start += COMMIT_DEFINITION_COUNT) {

@@ -84,7 +84,9 @@ public final class LevelRaiser implements SyncComponent {
 
   public FeatureLevelStatus getStatus() {
     if (!state.canSync()) {
-      return FeatureLevelStatus.INITIAL;
+      return state.hasFounding() && state.getMembership().getFounding().storesLocalDateTimesAsText()
+          ? new FeatureLevelStatus(FeatureSet.BASE_LEVEL, List.of(), List.of(), true)
+          : FeatureLevelStatus.INITIAL;
     }
     readMembership();
     DeviceLevels levels = new DeviceLevels(state.getMembership());
@@ -99,7 +101,11 @@ public final class LevelRaiser implements SyncComponent {
         hosts.add(host.id());
       }
     }
-    return new FeatureLevelStatus(state.getMembership().getFeatureLevel(), devices, hosts);
+    return new FeatureLevelStatus(
+        state.getMembership().getFeatureLevel(),
+        devices,
+        hosts,
+        state.getMembership().getFounding().storesLocalDateTimesAsText());
   }
 
   /** Appends the records that are due. None is without a peer, so a group opens on a full disk. */

@@ -68,8 +68,20 @@ public final class Founding {
       @Nullable FleetCredential fleet,
       @Nullable MachineId recoveryKey,
       Random random) {
+    return create(founder, addresses, fleet, recoveryKey, false, random);
+  }
+
+  /** Like the other overloads, with the value of {@link #storesLocalDateTimesAsText}. */
+  public static Founding create(
+      Identity founder,
+      List<Address> addresses,
+      @Nullable FleetCredential fleet,
+      @Nullable MachineId recoveryKey,
+      boolean storesLocalDateTimesAsText,
+      Random random) {
     FoundingBody.Builder body =
         FoundingBody.newBuilder()
+            .setTextLocalDateTimes(storesLocalDateTimesAsText)
             .setFounder(founder.getId().bytes())
             .addAllAddresses(AddressBook.encodeAddresses(addresses));
     List<MachineId> recipients = new ArrayList<>();
@@ -134,6 +146,11 @@ public final class Founding {
   /** Returns the fleet chosen at founding; {@link Membership#getHosting} has the present one. */
   public @Nullable GroupHosting getHosting() {
     return hosting;
+  }
+
+  /** Returns false if the group can hold date-times that Hibernate has stored as instants. */
+  public boolean storesLocalDateTimesAsText() {
+    return body.getTextLocalDateTimes();
   }
 
   public ByteString toByteString() {
