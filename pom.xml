@@ -251,7 +251,7 @@
           <version>3.5.6</version>
           <configuration>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-            <argLine>${test.jvm.options}</argLine>
+            <argLine>${test.jvm.options} --add-exports=java.base/sun.nio.ch=ALL-UNNAMED</argLine>
             <systemPropertyVariables>
               <org.slf4j.simpleLogger.defaultLogLevel>warn</org.slf4j.simpleLogger.defaultLogLevel>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>

@@ -68,7 +68,9 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
                 options.listenAddress,
                 threads.getEventLoops(),
                 new SocketServer.Options(
-                    new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
+                    options.maxIncomingCount == null
+                        ? SocketLimit.forThisProcess(handshakes::isHalfFull)
+                        : new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
                     throttle,
                     sendBudget,
                     throttle != null),

@@ -14,7 +14,6 @@ import app.dunhollow.db.transport.session.SessionNetwork;
 import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.Proxy;
 import app.dunhollow.db.transport.socket.ServerLocation;
-import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -142,7 +141,7 @@ public final class SocketTransport implements AutoCloseable {
     final Set<Address> relays = new LinkedHashSet<>();
     @Nullable Address listenAddress;
     @Nullable IntSupplier workQueueDepth;
-    int maxIncomingCount = SocketLimit.DEFAULT_MAX_SOCKET_COUNT;
+    @Nullable Integer maxIncomingCount;
     boolean localSharing;
     @Nullable Proxy proxy;
     @Nullable SSLContext sslContext;
@@ -173,7 +172,10 @@ public final class SocketTransport implements AutoCloseable {
       return this;
     }
 
-    /** Closes each direct incoming connection while {@code count} others are open. */
+    /**
+     * Closes each direct incoming connection while {@code count} others are open. The default
+     * follows from the open-file limit.
+     */
     public Builder maxIncomingConnections(int count) {
       maxIncomingCount = count;
       return this;

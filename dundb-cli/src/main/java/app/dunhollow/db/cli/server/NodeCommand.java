@@ -5,6 +5,7 @@ import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.cli.DataDirectoryOption;
 import app.dunhollow.db.server.command.HttpOption;
 import app.dunhollow.db.server.command.HttpThreads;
+import app.dunhollow.db.server.command.LinuxDatagramSocket;
 import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.node.ApiServer;
@@ -27,6 +28,9 @@ public final class NodeCommand extends ServerCommand {
   protected String start() throws IOException {
     InetSocketAddress address = http.parseAddress();
     Path directory = dataDirectory.getPath();
+    if (network.listensOnAllInterfaces()) {
+      LinuxDatagramSocket.install();
+    }
     Device device = closeOnStop(network.createBuilder(directory, 0).open());
     ApiServer server =
         closeOnStop(

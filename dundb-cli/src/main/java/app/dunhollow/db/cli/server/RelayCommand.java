@@ -1,6 +1,7 @@
 package app.dunhollow.db.cli.server;
 
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.server.command.LinuxDatagramSocket;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.metrics.MetricsServer;
 import app.dunhollow.db.server.relay.RelayServer;
@@ -18,7 +19,7 @@ public final class RelayCommand extends ServerCommand {
       names = "--listen",
       required = true,
       paramLabel = "ADDR",
-      description = "Accept TCP and WebSocket connections at this host:port.")
+      description = "Accept UDP, TCP and WebSocket at this host:port.")
   private String listenAddress = "";
 
   @Mixin private final MetricsOption metricsOption = new MetricsOption();
@@ -27,6 +28,7 @@ public final class RelayCommand extends ServerCommand {
   protected String start() {
     RelayServer.Builder builder = RelayServer.builder(Address.parse(listenAddress));
     Address metricsAddress = metricsOption.parseAddress();
+    LinuxDatagramSocket.install();
     if (metricsAddress == null) {
       return startRelay(builder);
     }

@@ -2,6 +2,7 @@ package app.dunhollow.db.server.command;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.DeviceBuilder;
+import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -63,6 +64,12 @@ public final class NetworkOptions {
         && maxFeatureLevel == null
         && !lanDiscovery
         && !noLocalSharing;
+  }
+
+  public boolean listensOnAllInterfaces() {
+    return listenAddress != null
+        && List.of("0.0.0.0", "[::]")
+            .contains(Address.parse(listenAddress).getServerUri().getHost());
   }
 
   /** Configures a device; {@code deviceIndex} replaces <code>{index}</code> in the proxy's URI. */

@@ -147,10 +147,7 @@ public final class Host implements MeterBinder, AutoCloseable {
 
   private static SocketTransport.Builder configureTransport(
       HostOptions options, Address listenAddress) {
-    SocketTransport.Builder builder =
-        SocketTransport.builder(options.key())
-            .maxIncomingConnections(DescriptorBudget.forThisProcess().getConnectionCount())
-            .listen(listenAddress);
+    SocketTransport.Builder builder = SocketTransport.builder(options.key()).listen(listenAddress);
     return options.proxyUri() == null ? builder : builder.proxy(options.proxyUri());
   }
 }

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.server.proto.GroupSummary;
+import app.dunhollow.db.transport.socket.DescriptorBudget;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -29,11 +29,7 @@ public final class RelayServer implements AutoCloseable {
         new SocketServer(
             builder.listenAddress,
             threads.getEventLoops(),
-            new SocketServer.Options(
-                new SocketLimit(SocketLimit.DEFAULT_MAX_SOCKET_COUNT, () -> false),
-                null,
-                budget,
-                true),
+            new SocketServer.Options(SocketLimit.forThisProcess(() -> false), null, budget, true),
             new RelayRouter(Clock.SYSTEM, new SecureRandom(), builder.meterRegistry));
     Gauge.builder("dundb.relay.buffered.bytes", budget::getTotalBytes)
         .description("Memory of the packets that wait for TCP connections")

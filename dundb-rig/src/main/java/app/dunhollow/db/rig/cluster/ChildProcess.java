@@ -150,6 +150,10 @@ public final class ChildProcess implements AutoCloseable {
       throw new IllegalStateException("Process " + name + " is closed or already running");
     }
     List<String> command = new ArrayList<>(javaCommand);
+    if (arguments.contains("host") || arguments.contains("--listen")) {
+      // As in the jar's manifest, which -cp ignores. The option slows the start of a JVM.
+      command.add("--add-exports=java.base/sun.nio.ch=ALL-UNNAMED");
+    }
     command.addAll(build.javaArguments());
     command.addAll(arguments);
     command.addAll(buildOptions);

@@ -1,7 +1,5 @@
 package app.dunhollow.db.transport.socket;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.packet.Failures;
@@ -14,16 +12,17 @@ import java.net.InetSocketAddress;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts the TCP connections of a bound port, and keeps track of them. */
-final class ConnectionAcceptor implements EventLoop.ReadinessHandler, PacketListener {
+/** Accepts the TCP connections of bound ports, and keeps track of them. */
+final class ConnectionAcceptor implements PacketListener {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionAcceptor.class);
   private static final long UNAUTHENTICATED_BUDGET_BYTES = 64L << 20;
   private static final int MAX_SOCKETS_PER_TURN = 16;
@@ -31,26 +30,25 @@ final class ConnectionAcceptor implements EventLoop.ReadinessHandler, PacketList
   /** Without a free descriptor, the port stays ready, and the loop would spin. */
   private static final long FAILURE_PAUSE_MILLIS = 1_000;
 
-  private final ServerSocketChannel port;
   private final EventLoopGroup loops;
   private final EventLoop loop;
   private final SocketServer.Options options;
   private final PacketListener listener;
   private final BufferBudget unauthenticatedBudget = new BufferBudget(UNAUTHENTICATED_BUDGET_BYTES);
   private final Map<PacketSocket, EventLoop> loopsBySocket = new ConcurrentHashMap<>();
-  private @Nullable SelectionKey key;
 
-  ConnectionAcceptor(
-      ServerSocketChannel port,
-      EventLoopGroup loops,
-      SocketServer.Options options,
-      PacketListener listener) {
-    this.port = port;
+  /** Confined to the loop. */
+  private final List<Port> ports = new ArrayList<>();
+
+  ConnectionAcceptor(EventLoopGroup loops, SocketServer.Options options, PacketListener listener) {
     this.loops = loops;
     this.options = options;
     this.listener = listener;
     loop = loops.selectSocketLoop();
-    loop.execute(this::startAccepting);
+  }
+
+  void addPort(ServerSocketChannel socket) {
+    loop.execute(() -> ports.add(new Port(socket)));
   }
 
   EventLoop getEventLoop() {
@@ -61,34 +59,12 @@ final class ConnectionAcceptor implements EventLoop.ReadinessHandler, PacketList
     return loopsBySocket.size();
   }
 
-  /** Closes the port and every accepted socket. Must not be called on an event loop. */
+  /** Closes the ports and every accepted socket. Must not be called on an event loop. */
   void close() {
-    loop.executeAndWait(() -> TcpConnection.closeSocket(port));
+    loop.executeAndWait(() -> ports.forEach(port -> TcpConnection.closeSocket(port.socket)));
     Set<EventLoop> usedLoops = new HashSet<>(loopsBySocket.values());
     loopsBySocket.forEach((socket, owner) -> owner.execute(() -> socket.abort("Closed locally")));
     usedLoops.forEach(owner -> owner.executeAndWait(() -> {}));
-  }
-
-  @Override
-  public int handleReadiness(int readyOperations) {
-    int acceptedCount = 0;
-    requireNonNull(key).interestOps(0);
-    try {
-      while (acceptedCount < MAX_SOCKETS_PER_TURN && acceptSocket()) {
-        acceptedCount++;
-      }
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
-      loop.schedule(FAILURE_PAUSE_MILLIS, this::resumeAccepting);
-      LOG.warn("Cannot accept a connection: reason={}", e.toString());
-      return acceptedCount;
-    }
-    AcceptThrottle throttle = options.throttle();
-    if (throttle == null) {
-      resumeAccepting();
-    } else {
-      throttle.runWhenReady(loop, this::resumeAccepting);
-    }
-    return acceptedCount;
   }
 
   @Override
@@ -102,21 +78,7 @@ final class ConnectionAcceptor implements EventLoop.ReadinessHandler, PacketList
     listener.onClose(channel, reason);
   }
 
-  private void startAccepting() {
-    try {
-      key = loop.registerSocket(port, SelectionKey.OP_ACCEPT, this);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void resumeAccepting() {
-    if (port.isOpen()) {
-      requireNonNull(key).interestOps(SelectionKey.OP_ACCEPT);
-    }
-  }
-
-  private boolean acceptSocket() throws IOException {
+  private boolean acceptSocket(ServerSocketChannel port) throws IOException {
     SocketChannel accepted = port.accept();
     if (accepted == null) {
       return false;
@@ -140,6 +102,48 @@ final class ConnectionAcceptor implements EventLoop.ReadinessHandler, PacketList
       connection.startReading(owner);
     } catch (IOException e) {
       stream.onFailure(Failures.describeFailure(e));
+    }
+  }
+
+  private final class Port implements EventLoop.ReadinessHandler {
+    private final ServerSocketChannel socket;
+    private final SelectionKey key;
+
+    Port(ServerSocketChannel socket) {
+      this.socket = socket;
+      try {
+        key = loop.registerSocket(socket, SelectionKey.OP_ACCEPT, this);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public int handleReadiness(int readyOperations) {
+      int acceptedCount = 0;
+      key.interestOps(0);
+      try {
+        while (acceptedCount < MAX_SOCKETS_PER_TURN && acceptSocket(socket)) {
+          acceptedCount++;
+        }
+      } catch (IOException | RuntimeException | OutOfMemoryError e) {
+        loop.schedule(FAILURE_PAUSE_MILLIS, this::resumeAccepting);
+        LOG.warn("Cannot accept a connection: reason={}", e.toString());
+        return acceptedCount;
+      }
+      AcceptThrottle throttle = options.throttle();
+      if (throttle == null) {
+        resumeAccepting();
+      } else {
+        throttle.runWhenReady(loop, this::resumeAccepting);
+      }
+      return acceptedCount;
+    }
+
+    private void resumeAccepting() {
+      if (socket.isOpen()) {
+        key.interestOps(SelectionKey.OP_ACCEPT);
+      }
     }
   }
 }

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Reads one UDP socket on an event loop. Senders write to the socket from their own threads. */
@@ -17,21 +18,15 @@ abstract class DatagramReader implements EventLoop.ReadinessHandler {
   /** Bridges a pause of the process. The kernel lowers it to its own limit. */
   private static final int BUFFER_BYTES = 4 << 20;
 
-  private static final int MAX_PACKETS_PER_TURN = 64;
-
-  /** Exceeds any valid packet. */
-  private static final int MAX_PACKET_BYTES = 1_500;
-
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Datagram(InetSocketAddress source, byte[] packet, long readNanos) {}
-
   private final DatagramChannel socket;
+  private final @Nullable NativeDatagramSocket nativeSocket;
 
-  DatagramReader(DatagramChannel socket) {
+  DatagramReader(DatagramChannel socket, @Nullable NativeDatagramSocket nativeSocket) {
     this.socket = socket;
+    this.nativeSocket = nativeSocket;
   }
 
-  abstract void handleDatagram(InetSocketAddress source, byte[] packet);
+  abstract void handleDatagram(Datagram datagram);
 
   abstract void handleFailure(IOException failure);
 
@@ -55,14 +50,18 @@ abstract class DatagramReader implements EventLoop.ReadinessHandler {
     List<Datagram> datagrams = new ArrayList<>();
     IOException failure = null;
     try {
-      readDatagrams(buffers, datagrams);
+      if (nativeSocket == null) {
+        readDatagrams(buffers, datagrams);
+      } else {
+        datagrams = nativeSocket.receiveDatagrams();
+      }
     } catch (IOException e) {
       failure = e;
     }
     for (Datagram datagram : datagrams) {
       buffers.readNanos = datagram.readNanos();
       try {
-        handleDatagram(datagram.source(), datagram.packet());
+        handleDatagram(datagram);
       } catch (RuntimeException e) {
         // The other datagrams belong to other sessions.
         LoggerFactory.getLogger(DatagramReader.class).error("Cannot handle a datagram", e);
@@ -75,16 +74,16 @@ abstract class DatagramReader implements EventLoop.ReadinessHandler {
   }
 
   private void readDatagrams(ThreadBuffers buffers, List<Datagram> datagrams) throws IOException {
-    while (datagrams.size() < MAX_PACKETS_PER_TURN) {
+    while (datagrams.size() < NativeDatagramSocket.MAX_RECEIVE_COUNT) {
       ByteBuffer buffer = buffers.clearReadBuffer();
-      ((Buffer) buffer).limit(MAX_PACKET_BYTES);
+      ((Buffer) buffer).limit(Datagram.MAX_BYTES);
       InetSocketAddress source = (InetSocketAddress) socket.receive(buffer);
       if (source == null) {
         return;
       }
       byte[] packet = new byte[ThreadBuffers.flipBuffer(buffer).remaining()];
       buffer.get(packet);
-      datagrams.add(new Datagram(source, packet, System.nanoTime()));
+      datagrams.add(new Datagram(source, null, packet, System.nanoTime()));
     }
   }
 }

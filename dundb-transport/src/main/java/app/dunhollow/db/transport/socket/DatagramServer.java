@@ -4,12 +4,14 @@ import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.packet.PacketListener;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketOption;
 import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,27 +22,26 @@ import org.slf4j.LoggerFactory;
 final class DatagramServer {
   private static final Logger LOG = LoggerFactory.getLogger(DatagramServer.class);
 
-  private final List<DatagramChannel> sockets;
   private final List<EventLoop> loops;
-  private final List<DatagramWriter> writers = new ArrayList<>();
+  private final List<DatagramWriter> writers;
   private final PacketListener listener;
 
-  /** Reads each of {@code sockets} on the element of {@code loops} with its index. */
-  DatagramServer(List<DatagramChannel> sockets, List<EventLoop> loops, PacketListener listener) {
-    this.sockets = sockets;
+  /** Reads the socket of each of {@code writers} on the element of {@code loops} with its index. */
+  DatagramServer(List<DatagramWriter> writers, List<EventLoop> loops, PacketListener listener) {
+    this.writers = writers;
     this.loops = loops;
     this.listener = listener;
-    sockets.forEach(socket -> writers.add(new DatagramWriter(socket)));
-    for (int index = 0; index < sockets.size(); index++) {
-      DatagramChannel socket = sockets.get(index);
+    for (int index = 0; index < writers.size(); index++) {
+      DatagramWriter writer = writers.get(index);
       EventLoop loop = loops.get(index);
-      loop.execute(() -> startReading(socket, loop));
+      loop.execute(() -> startReading(writer, loop));
     }
   }
 
   /** Binds {@code maxCount} sockets to {@code address}, or one if they cannot share a port. */
-  static List<DatagramChannel> bindSockets(InetSocketAddress address, int maxCount)
+  static List<DatagramWriter> bindSockets(InetSocketAddress address, int maxCount)
       throws IOException {
+    List<DatagramWriter> writers = new ArrayList<>();
     List<DatagramChannel> sockets = new ArrayList<>();
     try {
       boolean shared;
@@ -49,9 +50,9 @@ final class DatagramServer {
         sockets.add(socket);
         shared = maxCount > 1 && trySharePort(socket);
         DatagramReader.configureSocket(socket);
-        socket.bind(address);
+        writers.add(new DatagramWriter(socket.bind(address)));
       } while (shared && sockets.size() < maxCount);
-      return sockets;
+      return writers;
     } catch (IOException e) {
       sockets.forEach(TcpConnection::closeSocket);
       throw e;
@@ -59,11 +60,11 @@ final class DatagramServer {
   }
 
   /** Each loop sends on its own socket, because the JDK allows one sender at a time. */
-  void sendPackets(InetSocketAddress target, List<byte[]> packets) {
+  void sendPackets(InetSocketAddress target, @Nullable InetAddress source, List<byte[]> packets) {
     EventLoop loop = EventLoop.findCurrent();
     int index = loop == null ? Thread.currentThread().hashCode() : loop.getIndex();
     try {
-      writers.get(Math.floorMod(index, writers.size())).sendPackets(target, packets);
+      writers.get(Math.floorMod(index, writers.size())).sendPackets(target, source, packets);
     } catch (IOException e) {
       LOG.debug("Discarded datagrams: address={}", target, e);
     }
@@ -72,8 +73,8 @@ final class DatagramServer {
   /** Must not be called on an event loop. */
   void close() {
     writers.forEach(DatagramWriter::close);
-    for (int index = 0; index < sockets.size(); index++) {
-      DatagramChannel socket = sockets.get(index);
+    for (int index = 0; index < writers.size(); index++) {
+      DatagramChannel socket = writers.get(index).getSocket();
       loops.get(index).executeAndWait(() -> TcpConnection.closeSocket(socket));
     }
   }
@@ -90,22 +91,25 @@ final class DatagramServer {
     return false;
   }
 
-  private void startReading(DatagramChannel socket, EventLoop loop) {
+  private void startReading(DatagramWriter writer, EventLoop loop) {
     try {
-      loop.registerSocket(socket, SelectionKey.OP_READ, new Reader(socket));
+      loop.registerSocket(writer.getSocket(), SelectionKey.OP_READ, new Reader(writer));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private final class Reader extends DatagramReader {
-    Reader(DatagramChannel socket) {
-      super(socket);
+    Reader(DatagramWriter writer) {
+      super(writer.getSocket(), writer.getNativeSocket());
     }
 
     @Override
-    void handleDatagram(InetSocketAddress source, byte[] packet) {
-      listener.onPacket(new AcceptedDatagramChannel(DatagramServer.this, source), packet);
+    void handleDatagram(Datagram datagram) {
+      listener.onPacket(
+          new AcceptedDatagramChannel(
+              DatagramServer.this, datagram.source(), datagram.destination()),
+          datagram.packet());
     }
 
     @Override

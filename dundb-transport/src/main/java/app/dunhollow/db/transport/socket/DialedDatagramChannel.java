@@ -70,7 +70,7 @@ final class DialedDatagramChannel implements PacketChannel {
   public void sendPackets(List<byte[]> packets) {
     Connection open = requireNonNull(connection);
     try {
-      open.writer.sendPackets(open.address, packets);
+      open.writer.sendPackets(open.address, null, packets);
     } catch (IOException e) {
       loop.execute(() -> abort(e));
     }
@@ -119,19 +119,19 @@ final class DialedDatagramChannel implements PacketChannel {
     private boolean answered;
 
     Connection(DatagramChannel connected, AddressSelector selector) throws IOException {
-      super(connected);
+      super(connected, null);
       address = (InetSocketAddress) connected.getRemoteAddress();
       this.selector = selector;
       writer = new DatagramWriter(connected);
     }
 
     @Override
-    void handleDatagram(InetSocketAddress source, byte[] packet) {
+    void handleDatagram(Datagram datagram) {
       if (!answered) {
         answered = true;
         selector.recordSuccess(address.getAddress());
       }
-      listener.onPacket(DialedDatagramChannel.this, packet);
+      listener.onPacket(DialedDatagramChannel.this, datagram.packet());
     }
 
     @Override

@@ -7,7 +7,6 @@ import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.packet.PacketListener;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -58,10 +57,10 @@ public final class LocalPorts implements AutoCloseable {
 
   private LocalPort bindPort(EventLoop loop) throws IOException {
     InetSocketAddress wildcard = new InetSocketAddress(0);
-    List<DatagramChannel> sockets = DatagramServer.bindSockets(wildcard, 1);
+    List<DatagramWriter> sockets = DatagramServer.bindSockets(wildcard, 1);
     DatagramServer server = new DatagramServer(sockets, List.of(loop), listener);
     servers.add(server);
-    int port = ((InetSocketAddress) sockets.get(0).getLocalAddress()).getPort();
+    int port = ((InetSocketAddress) sockets.get(0).getSocket().getLocalAddress()).getPort();
     List<Address> addresses = new ArrayList<>();
     LocalInterfaces.expandWildcard(wildcard.getAddress())
         .forEach(local -> addresses.add(Address.parse(local.getHostAddress() + ":" + port)));

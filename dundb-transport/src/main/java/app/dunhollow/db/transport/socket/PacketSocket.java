@@ -1,10 +1,13 @@
 package app.dunhollow.db.transport.socket;
 
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
+import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -33,7 +36,6 @@ public final class PacketSocket implements PacketChannel, ByteStream.Listener {
 
   private final long number = SOCKET_COUNT.incrementAndGet();
   private final Scheduler loop;
-  private final Object remoteHost;
   private final PacketListener listener;
   private final BufferBudget sendBudget;
   private final PacketFramer framer = new PacketFramer();
@@ -47,6 +49,7 @@ public final class PacketSocket implements PacketChannel, ByteStream.Listener {
   private boolean writingPaused;
   private boolean closing;
 
+  private volatile Object remoteHost;
   private volatile @Nullable ByteStream stream;
   private volatile @Nullable Runnable onAuthenticated;
 
@@ -70,6 +73,21 @@ public final class PacketSocket implements PacketChannel, ByteStream.Listener {
   /** Sets the stream to write to and to close, which may wrap an earlier one. */
   public void attachStream(ByteStream newStream) {
     stream = newStream;
+  }
+
+  /**
+   * Tells this connection apart from those of a reverse proxy's other clients. Anyone can send the
+   * header, so the result equals no IP address, and validates none.
+   *
+   * @param forwardedFor the whole X-Forwarded-For header, since proxies differ in what they append
+   */
+  public void setForwardedClient(String forwardedFor) {
+    remoteHost =
+        Bytes.encodeText(
+            Hashes.computeHash(
+                "dundb.forwarded-client",
+                ByteString.copyFromUtf8(remoteHost.toString()),
+                ByteString.copyFromUtf8(forwardedFor)));
   }
 
   public Scheduler getEventLoop() {

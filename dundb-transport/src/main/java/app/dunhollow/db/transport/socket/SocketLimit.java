@@ -7,7 +7,10 @@ import java.util.function.BooleanSupplier;
  * cheaper than a later refusal, and a burst cannot overshoot the limit.
  */
 public record SocketLimit(int maxSocketCount, BooleanSupplier overloaded) {
-  public static final int DEFAULT_MAX_SOCKET_COUNT = 250_000;
+  /** Allows as many sockets as the open-file limit leaves room for. */
+  public static SocketLimit forThisProcess(BooleanSupplier overloaded) {
+    return new SocketLimit(DescriptorBudget.forThisProcess().getConnectionCount(), overloaded);
+  }
 
   boolean allowsSocket(int socketCount) {
     return socketCount < maxSocketCount && !overloaded.getAsBoolean();

@@ -9,8 +9,7 @@ import app.dunhollow.db.transport.packet.PacketListener;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.channels.DatagramChannel;
-import java.nio.channels.ServerSocketChannel;
+import java.net.UnknownHostException;
 import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 /** A listening port that accepts packets over UDP, TCP and WebSocket. */
 public final class SocketServer implements AutoCloseable {
   private static final int BACKLOG = 8_192;
-  private static final int MAX_BIND_ATTEMPTS = 16;
 
   /**
    * The limits of a port.
@@ -35,16 +33,13 @@ public final class SocketServer implements AutoCloseable {
       BufferBudget sendBudget,
       boolean usesAllLoops) {}
 
-  private record Binding(
-      ServerSocketChannel stream, List<DatagramChannel> datagrams, InetSocketAddress address) {}
-
   private final ConnectionAcceptor connections;
-  private final DatagramServer datagrams;
+  private final List<DatagramServer> datagrams = new ArrayList<>();
   private final InetSocketAddress socketAddress;
   private final Address address;
 
   /**
-   * Binds {@code listenAddress}, whose port may be 0.
+   * Binds {@code listenAddress}, whose port may be 0. A name stands for all of its local addresses.
    *
    * @throws InvalidRequestException if the address cannot be bound
    */
@@ -57,20 +52,24 @@ public final class SocketServer implements AutoCloseable {
               + listenAddress
               + ": expected tcp:// or ws://; for wss://, terminate TLS in a reverse proxy");
     }
-    InetSocketAddress requested = new InetSocketAddress(location.host(), location.port());
-    if (requested.isUnresolved()) {
-      throw new InvalidRequestException("Cannot listen on " + listenAddress + ": unknown host");
-    }
     AcceptThrottle throttle = options.throttle();
-    Binding binding =
-        bindPort(
-            listenAddress,
-            requested,
-            throttle == null ? BACKLOG : throttle.getBacklog(),
-            options.usesAllLoops() ? loops.getLoopCount() : 1);
-    socketAddress = binding.address();
+    List<PortBinding> bindings;
+    try {
+      bindings =
+          PortBinding.bindPort(
+              List.of(InetAddress.getAllByName(location.host())),
+              location.port(),
+              throttle == null ? BACKLOG : throttle.getBacklog(),
+              options.usesAllLoops() ? loops.getLoopCount() : 1);
+    } catch (UnknownHostException e) {
+      throw new InvalidRequestException("Cannot listen on " + listenAddress + ": unknown host", e);
+    } catch (IOException | UnsupportedAddressTypeException e) {
+      throw new InvalidRequestException(
+          "Cannot listen on " + listenAddress + ": " + Failures.describeFailure(e), e);
+    }
+    socketAddress = bindings.get(0).address();
     address = location.formatAddress(location.host(), socketAddress.getPort());
-    connections = new ConnectionAcceptor(binding.stream(), loops, options, listener);
+    connections = new ConnectionAcceptor(loops, options, listener);
     List<EventLoop> readingLoops = new ArrayList<>();
     if (options.usesAllLoops()) {
       loops.enableCoalescing();
@@ -78,7 +77,10 @@ public final class SocketServer implements AutoCloseable {
     } else {
       readingLoops.add(connections.getEventLoop());
     }
-    datagrams = new DatagramServer(binding.datagrams(), readingLoops, listener);
+    for (PortBinding binding : bindings) {
+      connections.addPort(binding.stream());
+      datagrams.add(new DatagramServer(binding.datagrams(), readingLoops, listener));
+    }
   }
 
   /** Returns the listen address, with the port that was bound. */
@@ -110,35 +112,6 @@ public final class SocketServer implements AutoCloseable {
   @Override
   public void close() {
     connections.close();
-    datagrams.close();
-  }
-
-  /** With port 0, the port that TCP gets may be in use for UDP, so that takes several attempts. */
-  private static Binding bindPort(
-      Address listenAddress, InetSocketAddress requested, int backlog, int datagramSocketCount) {
-    for (int attemptCount = 1; ; attemptCount++) {
-      try {
-        return bindSockets(requested, backlog, datagramSocketCount);
-      } catch (IOException | UnsupportedAddressTypeException e) {
-        if (requested.getPort() != 0 || attemptCount == MAX_BIND_ATTEMPTS) {
-          throw new InvalidRequestException(
-              "Cannot listen on " + listenAddress + ": " + Failures.describeFailure(e), e);
-        }
-      }
-    }
-  }
-
-  /** TCP binds first and shares nothing, so a second server cannot join the UDP sockets. */
-  private static Binding bindSockets(
-      InetSocketAddress requested, int backlog, int datagramSocketCount) throws IOException {
-    ServerSocketChannel stream = ServerSocketChannel.open();
-    try {
-      stream.bind(requested, backlog).configureBlocking(false);
-      InetSocketAddress bound = (InetSocketAddress) stream.getLocalAddress();
-      return new Binding(stream, DatagramServer.bindSockets(bound, datagramSocketCount), bound);
-    } catch (IOException | RuntimeException e) {
-      stream.close();
-      throw e;
-    }
+    datagrams.forEach(DatagramServer::close);
   }
 }

@@ -25,7 +25,7 @@ public final class Tunnels {
   /** Answers the WebSocket upgrade with which {@code connection} starts. */
   public static void acceptWebSocket(PacketSocket socket, ByteStream connection) {
     PipelineStream stream = new PipelineStream(socket, connection, true);
-    WebSocketCodec.addServerHandlers(stream.getPipeline());
+    WebSocketCodec.addServerHandlers(stream.getPipeline(), socket::setForwardedClient);
     stream.activateHandlers();
   }
 

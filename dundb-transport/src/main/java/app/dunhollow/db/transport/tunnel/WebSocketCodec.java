@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import java.net.URI;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Carries a byte stream in binary WebSocket messages, whose boundaries have no meaning. */
@@ -42,10 +43,12 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
   private static final int MAX_HTTP_BODY_BYTES = 16 * 1024;
 
   private final Runnable onUpgraded;
+  private final Consumer<String> onForwarded;
 
-  private WebSocketCodec(Runnable onUpgraded) {
+  private WebSocketCodec(Runnable onUpgraded, Consumer<String> onForwarded) {
     super(WebSocketFrame.class, ByteBuf.class);
     this.onUpgraded = onUpgraded;
+    this.onForwarded = onForwarded;
   }
 
   /**
@@ -79,11 +82,16 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
         new EarlyDataConfirmation(onEarlyDataAccepted),
         new PingFilter(),
         new WebSocketClientProtocolHandler(config),
-        new WebSocketCodec(onUpgraded));
+        new WebSocketCodec(onUpgraded, forwardedFor -> {}));
   }
 
-  /** Appends the handlers of a server, which accepts any path. */
-  static void addServerHandlers(ChannelPipeline pipeline) {
+  /**
+   * Appends the handlers of a server, which accepts any path.
+   *
+   * @param onForwarded receives the header in which reverse proxies name the client, before any
+   *     bytes
+   */
+  static void addServerHandlers(ChannelPipeline pipeline, Consumer<String> onForwarded) {
     WebSocketServerProtocolConfig config =
         WebSocketServerProtocolConfig.newBuilder()
             .websocketPath("/")
@@ -96,7 +104,7 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
         new EarlyDataConfirmation(() -> {}),
         new PingFilter(),
         new WebSocketServerProtocolHandler(config),
-        new WebSocketCodec(() -> {}));
+        new WebSocketCodec(() -> {}, onForwarded));
   }
 
   @Override
@@ -104,6 +112,10 @@ final class WebSocketCodec extends MessageToMessageCodec<WebSocketFrame, ByteBuf
     if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
       onUpgraded.run();
     } else if (event instanceof WebSocketServerProtocolHandler.HandshakeComplete upgrade) {
+      List<String> forwardedFor = upgrade.requestHeaders().getAll("X-Forwarded-For");
+      if (!forwardedFor.isEmpty()) {
+        onForwarded.accept(String.join(", ", forwardedFor));
+      }
       String earlyData = upgrade.requestHeaders().get(EARLY_DATA_HEADER, "");
       context.fireChannelRead(Unpooled.wrappedBuffer(Base64.getDecoder().decode(earlyData)));
     }

@@ -74,6 +74,21 @@ class PacketSocketTest {
   }
 
   @Test
+  void clientsOfAReverseProxyAreSeparateHostsThatEqualNoAddress() {
+    List<Object> hosts = new ArrayList<>();
+    server.onPacket = channel -> hosts.add(channel.getRemoteHost());
+
+    for (String client : List.of("192.0.2.7", "192.0.2.8", "192.0.2.7", "client")) {
+      server.connectClient().sendBytes(createUpgrade("AAAAAQc=\r\nx-forwarded-for: " + client));
+    }
+    server.connectClient().sendBytes(createUpgrade("AAAAAQc="));
+    server.runTasks();
+
+    assertThat(hosts.stream().map(hosts::indexOf)).containsExactly(0, 1, 0, 3, 4);
+    assertThat(hosts.get(4)).isEqualTo("client");
+  }
+
+  @Test
   void answersNoWebSocketPingWhileTheClientDoesNotRead() {
     byte[] ping = {(byte) 0x89, (byte) 0x80, 0, 0, 0, 0};
     Client client = server.connectClient();
