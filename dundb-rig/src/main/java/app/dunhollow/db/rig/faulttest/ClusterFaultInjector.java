@@ -108,6 +108,14 @@ final class ClusterFaultInjector {
     targets.forEach(this::restartIfCrashed);
   }
 
+  /** Kills one process of each role for up to {@code maxDowntime}, and returns when both run. */
+  void killDeviceAndHost(Duration maxDowntime) {
+    for (String role : List.of("DEVICE", "HOST")) {
+      startKill(role, Duration.ofNanos(random.nextLong(maxDowntime.toNanos())));
+    }
+    Tasks.awaitAll(List.copyOf(processFaults.values()));
+  }
+
   void healNetwork() {
     networkFaults.healAll();
   }
@@ -227,8 +235,12 @@ final class ClusterFaultInjector {
     startProcessFault(
         target,
         () -> {
+          if (kind.equals("KILL")) {
+            Tasks.runInParallel(getDevices(target), workload::writeBeforeKill);
+          }
           long startMicros = recorder.getTimeMicros();
           target.process().kill();
+          DormantRecords.logCount(kind, getDevices(target));
           Tasks.sleep(downtime.plusMillis(500));
           diskAction.run();
           Cancellable isolation =

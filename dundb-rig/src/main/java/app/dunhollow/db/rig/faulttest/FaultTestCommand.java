@@ -8,6 +8,7 @@ import app.dunhollow.db.rig.checker.HistoryReport;
 import app.dunhollow.db.rig.cluster.Build;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.LinkOptions;
+import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;
 import app.dunhollow.db.rig.network.EmulatedMachine;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Option;
     description = "Runs writes and joins on real processes under faults, and checks the promises.")
 public final class FaultTestCommand implements Callable<Integer> {
   private static final Logger LOGGER = LoggerFactory.getLogger(FaultTestCommand.class);
+  private static final Duration DORMANT_STEP_DURATION = Duration.ofSeconds(3);
 
   @Option(
       names = "--duration-s",
@@ -77,6 +79,12 @@ public final class FaultTestCommand implements Callable<Integer> {
       description = "Groups that all devices join before the first round; an hour leaves about 50.")
   int idleGroupCount = 0;
 
+  @Option(
+      names = "--rarely-used-groups",
+      description =
+          "Hosted groups of all devices that are mostly idle; beyond 12 they become dormant.")
+  int rarelyUsedGroupCount = 0;
+
   @Option(names = "--writes-per-second", description = "Mean rate over all devices.")
   int writesPerSecond = 50;
 
@@ -97,6 +105,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     requireAtLeast("--round-s", roundSeconds, 1);
     requireAtLeast("--groups", groupCount, 1);
     requireAtLeast("--idle-groups", idleGroupCount, 0);
+    requireAtLeast("--rarely-used-groups", rarelyUsedGroupCount, 0);
     requireAtLeast("--devices", deviceCount, groupCount + 1);
     requireAtLeast("--devices-per-process", devicesPerProcess, 1);
     requireAtLeast("--hosts", hostCount, 3);
@@ -144,8 +153,13 @@ public final class FaultTestCommand implements Callable<Integer> {
     }
     HealObserver observer = new HealObserver(recorder);
     workload.foundIdleGroups(idleGroupCount);
+    workload.foundRarelyUsedGroups(rarelyUsedGroupCount);
     boolean lastRound = false;
     for (int round = 0; !lastRound; round++) {
+      if (rarelyUsedGroupCount > DormantRecords.OPEN_GROUP_COUNT) {
+        DormantRecords.awaitRecords(devices);
+        runDormantPhase(workload, injector, observer);
+      }
       workload.startRound(round, writesPerSecond);
       injector.injectFaults(round, Duration.ofSeconds(roundSeconds));
       workload.stopRound();
@@ -154,10 +168,25 @@ public final class FaultTestCommand implements Callable<Integer> {
                   >= TimeUnit.SECONDS.toMicros(durationSeconds)
               || Files.exists(stopFile);
       injector.healNetwork();
+      DormantRecords.logCount("HEAL", devices);
       LOGGER.info("Round {} healed at {} ms", round, recorder.getTimeMicros() / 1_000);
-      observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getActiveGroups());
+      observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getUsedGroups());
       logEmulatorLoad(testbed);
     }
+  }
+
+  /**
+   * Changes dormant groups during and after kills, without a partition: a device that loses its
+   * hosts opens its groups, which would hide a change that their watches have missed.
+   */
+  private static void runDormantPhase(
+      Workload workload, ClusterFaultInjector injector, HealObserver observer) {
+    workload.startDormantPhase();
+    injector.killDeviceAndHost(DORMANT_STEP_DURATION);
+    Tasks.sleep(DORMANT_STEP_DURATION);
+    workload.stopRound();
+    injector.healNetwork();
+    observer.observeHeal(workload.getRarelyUsedGroups());
   }
 
   /** An emulator that lacks CPU delays packets, and so heals. */

@@ -37,7 +37,11 @@ final class HealObserver {
   }
 
   private void observeGroup(TestGroup group, long deadlineMicros) {
-    CompletableFuture<Void> probes = Tasks.runAsync(() -> probeUntilEqual(group, deadlineMicros));
+    // A probe would open a dormant group, and so hide a change that its watch has missed.
+    CompletableFuture<Void> probes =
+        group.isRarelyUsed
+            ? CompletableFuture.completedFuture(null)
+            : Tasks.runAsync(() -> probeUntilEqual(group, deadlineMicros));
     sleepUntil(deadlineMicros);
     List<EmulatedDevice> outliers = readMembers(group, ReadKind.DEADLINE);
     probes.join();

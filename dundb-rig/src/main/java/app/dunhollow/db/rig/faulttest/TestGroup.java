@@ -29,6 +29,9 @@ final class TestGroup {
   /** Null while the group takes no joiners. */
   volatile @Nullable IssuedInvitation invitation;
 
+  /** Whether devices may keep the group dormant, so that only rare requests must open it. */
+  volatile boolean isRarelyUsed;
+
   TestGroup(String name, String id, EmulatedDevice founder) {
     this.name = name;
     this.id = id;

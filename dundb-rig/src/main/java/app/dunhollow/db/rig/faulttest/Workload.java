@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 
 /**
  * Open-loop writes, joins and invitations, skewed over groups, devices and rows. Every second round
@@ -24,6 +25,13 @@ final class Workload {
   private static final int INITIAL_COMMIT_COUNT = 100;
   private static final double JOINS_PER_DEVICE_SECOND = 0.025;
   private static final double INVITATIONS_PER_SECOND = 0.2;
+
+  /** Per group, so that most rarely used groups change in no more than one of three rounds. */
+  private static final double RARE_REQUESTS_PER_SECOND = 0.02;
+
+  /** Per group, so that few get a second write, which would deliver a first one that was missed. */
+  private static final double DORMANT_PHASE_REQUESTS_PER_SECOND = 0.1;
+
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
   private final Recorder recorder;
@@ -33,6 +41,7 @@ final class Workload {
   private final Random random;
   private final Transactions transactions;
   private final List<TestGroup> groups = new CopyOnWriteArrayList<>();
+  private final List<TestGroup> rarelyUsedGroups = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<Void>> generators = new ArrayList<>();
   private volatile int round;
   private volatile boolean running;
@@ -56,9 +65,17 @@ final class Workload {
     return round % 2 == 1;
   }
 
-  /** Returns the newest first. */
   List<TestGroup> getAllGroups() {
-    return List.copyOf(groups);
+    return Stream.concat(groups.stream(), rarelyUsedGroups.stream()).toList();
+  }
+
+  List<TestGroup> getRarelyUsedGroups() {
+    return List.copyOf(rarelyUsedGroups);
+  }
+
+  /** Returns the groups that the present round may change. */
+  List<TestGroup> getUsedGroups() {
+    return Stream.concat(getActiveGroups().stream(), rarelyUsedGroups.stream()).toList();
   }
 
   List<TestGroup> getActiveGroups() {
@@ -72,6 +89,27 @@ final class Workload {
       foundGroup(devices.size());
     }
     Tasks.awaitAll(generators);
+  }
+
+  /** Founds hosted groups that every device joins, and that the rounds use rarely. */
+  void foundRarelyUsedGroups(int groupCount) {
+    running = true;
+    for (int index = 0; index < groupCount; index++) {
+      TestGroup group =
+          recorder.foundGroup(devices.get(index % hostedDeviceCount), "rarely-used-" + index);
+      group.isRarelyUsed = true;
+      recorder.runTransaction(group.founder, group, transactions.generateLargeInsert());
+      group.invitation = recorder.createInvitation(group).orElseThrow();
+      rarelyUsedGroups.add(group);
+      devices.forEach(device -> generators.add(Tasks.runAsync(() -> tryJoin(device, group))));
+    }
+    Tasks.awaitAll(generators);
+  }
+
+  /** Uses only the rarely used groups, until {@link #stopRound}. */
+  void startDormantPhase() {
+    running = true;
+    startGenerator(DORMANT_PHASE_REQUESTS_PER_SECOND * rarelyUsedGroups.size(), this::useRareGroup);
   }
 
   void startRound(int round, int writesPerSecond) {
@@ -89,6 +127,9 @@ final class Workload {
         JOINS_PER_DEVICE_SECOND * devices.size(),
         () -> joinRandomGroup(Sampling.drawOne(devices, random)));
     startGenerator(INVITATIONS_PER_SECOND, this::renewRandomInvitation);
+    if (!rarelyUsedGroups.isEmpty()) {
+      startGenerator(RARE_REQUESTS_PER_SECOND * rarelyUsedGroups.size(), this::useRareGroup);
+    }
   }
 
   /** Returns when every request has ended. All processes must be running. */
@@ -117,12 +158,29 @@ final class Workload {
     }
   }
 
-  /** Writes to each active group of a device that has just restarted, and reads all rows. */
+  /**
+   * Writes to each active group of a device that has just restarted, and reads all rows. The same
+   * happens in one rarely used group.
+   */
   void exerciseDevice(EmulatedDevice device) {
-    for (TestGroup group : getActiveGroups()) {
+    List<TestGroup> exercisedGroups = new ArrayList<>(getActiveGroups());
+    if (!rarelyUsedGroups.isEmpty()) {
+      exercisedGroups.add(Sampling.drawOne(rarelyUsedGroups, random));
+    }
+    for (TestGroup group : exercisedGroups) {
       if (group.devices.contains(device)) {
         writeOnce(device, group);
         recorder.readGroup(device, group, ReadKind.FULL);
+      }
+    }
+  }
+
+  /** Writes to a rarely used group, so that a kill finds it open and not yet replicated. */
+  void writeBeforeKill(EmulatedDevice device) {
+    if (!rarelyUsedGroups.isEmpty()) {
+      TestGroup group = Sampling.drawOne(rarelyUsedGroups, random);
+      if (group.devices.contains(device)) {
+        writeOnce(device, group);
       }
     }
   }
@@ -184,6 +242,15 @@ final class Workload {
     TestGroup group = Sampling.drawSkewed(getActiveGroups(), random);
     EmulatedDevice device = Sampling.drawSkewed(List.copyOf(group.devices), random);
     if (device.process().isAlive()) {
+      writeOnce(device, group);
+    }
+  }
+
+  /** A device that has lost its disk joins again, while the other members may be dormant. */
+  private void useRareGroup() {
+    TestGroup group = Sampling.drawOne(rarelyUsedGroups, random);
+    EmulatedDevice device = Sampling.drawOne(devices, random);
+    if (device.process().isAlive() && !tryJoin(device, group) && group.devices.contains(device)) {
       writeOnce(device, group);
     }
   }
