@@ -20,6 +20,8 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates and appends the entries of one session, and verifies the sender's assumptions. */
@@ -127,11 +129,11 @@ public final class LogReceiver {
     peerPrefix = batch.getPosition();
     if (batch.getEntriesCount() > 0) {
       checkInput(!snapshots.hasStagedControls(), "Entries follow an incomplete snapshot");
-      List<Entry> entries = validator.authenticateEntries(batch.getEntriesList());
+      List<Entry> entries = validator.parseEntries(batch.getEntriesList());
       checkInput(
           entries.stream().allMatch(entry -> entry.getPartBytes() == 0),
           "Batch has a split commit");
-      appendEntries(entries);
+      appendEntries(entries, append -> validator.forEachAuthenticated(entries, append));
     }
     if (batch.getWithheldBytes() != 0) {
       filter.refuseForQuota(Integer.toUnsignedLong(batch.getWithheldBytes()));
@@ -189,33 +191,36 @@ public final class LogReceiver {
   /** The next session fetches a part that was damaged on this disk. */
   private void appendIfIntact(Entry commit, StoredObjects parts) {
     if (parts.verifyObjects()) {
-      appendEntries(List.of(commit));
+      appendEntries(List.of(commit), append -> append.accept(commit));
     } else {
       channel.close();
     }
   }
 
-  private void appendEntries(List<Entry> entries) {
+  /** {@code forEachAuthenticated} passes each of {@code entries} to its argument, or throws. */
+  private void appendEntries(List<Entry> entries, Consumer<Consumer<Entry>> forEachAuthenticated) {
     long previousEnd = state.getLog().getEnd();
-    int appendedCount = 0;
-    for (Entry entry : entries) {
-      if (!state.getAncestry().containsEntry(entry.getId()) && acceptsEntry(entry)) {
-        state.appendReceivedEntry(entry);
-        appendedCount++;
-        if (!state.isHost()) {
-          durability.recordReceivedItem(peer);
-        }
-      } else {
-        filter.recordSkippedEntry(entry);
-      }
-      sender.markHeldByPeer(entry.getId());
-    }
+    AtomicInteger appendedCount = new AtomicInteger();
+    forEachAuthenticated.accept(
+        entry -> {
+          if (!state.getAncestry().containsEntry(entry.getId()) && acceptsEntry(entry)) {
+            state.appendReceivedEntry(entry);
+            appendedCount.incrementAndGet();
+            if (!state.isHost()) {
+              durability.recordReceivedItem(peer);
+            }
+          } else {
+            filter.recordSkippedEntry(entry);
+          }
+          sender.markHeldByPeer(entry.getId());
+        });
+
     // Two machines that dialed each other would otherwise return each entry on the other session.
     for (SyncSession sibling : sessions.listSiblings(channel)) {
       entries.forEach(entry -> sibling.getSender().recordSiblingEntry(entry.getId()));
     }
     // A revocation can add a receipt of this machine, which the peer lacks.
-    if (state.getLog().getEnd() == previousEnd + appendedCount) {
+    if (state.getLog().getEnd() == previousEnd + appendedCount.get()) {
       sender.skipReceivedItems(previousEnd);
     }
   }

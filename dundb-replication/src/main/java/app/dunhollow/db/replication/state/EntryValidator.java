@@ -18,9 +18,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The checks that entries and snapshots from one peer pass before they change anything. */
 public final class EntryValidator {
+  private static final String INVALID_SIGNATURE = "Entry has an invalid signature";
+
   private final ReplicaState state;
   private final MachineId forwarder;
 
@@ -37,12 +40,40 @@ public final class EntryValidator {
    * a peer that later received the run in two parts would refuse the first part forever.
    */
   public List<Entry> authenticateEntries(List<ByteString> serializedEntries) {
+    List<Entry> entries = parseEntries(serializedEntries);
+    verifySignatures(entries, state.getAncestry(), isFromHost(), getScheduler());
+    return entries;
+  }
+
+  /** Returns entries that are not authenticated yet. */
+  public List<Entry> parseEntries(List<ByteString> serializedEntries) {
     List<Entry> entries = new ArrayList<>(serializedEntries.size());
     serializedEntries.forEach(bytes -> entries.add(Entry.parse(state.getGroupId(), bytes)));
-    boolean fromHost = state.hasFounding() && state.getMembership().isHost(forwarder);
-    verifySignatures(
-        entries, state.getAncestry(), fromHost, state.getMachine().environment().scheduler());
     return entries;
+  }
+
+  /**
+   * Passes each of {@code entries} to {@code consumer} once it is authenticated, in order. Other
+   * threads verify the later ones meanwhile, so a refusal can follow the first entries.
+   */
+  public void forEachAuthenticated(List<Entry> entries, Consumer<Entry> consumer) {
+    if (isFromHost()) {
+      verifySignatures(entries, state.getAncestry(), isFromHost(), getScheduler());
+      entries.forEach(consumer);
+      return;
+    }
+    SignatureBatch signatures = new SignatureBatch(getScheduler());
+    int[] signatureCounts = new int[entries.size()];
+    for (int index = 0; index < entries.size(); index++) {
+      if (!state.getAncestry().containsEntry(entries.get(index).getId())) {
+        entries.get(index).checkSignature(signatures);
+      }
+      signatureCounts[index] = signatures.getSignatureCount();
+    }
+    for (int index = 0; index < entries.size(); index++) {
+      checkInput(signatures.verifyFirst(signatureCounts[index]), INVALID_SIGNATURE);
+      consumer.accept(entries.get(index));
+    }
   }
 
   /** The part of {@link #authenticateEntries} that follows the parsing. */
@@ -59,7 +90,7 @@ public final class EntryValidator {
         authenticatedParents.addAll(entry.getParents());
       }
     }
-    checkInput(signatures.verifyAll(), "Entry has an invalid signature");
+    checkInput(signatures.verifyAll(), INVALID_SIGNATURE);
   }
 
   /** Checks an authenticated, new {@code entry} that another host has sent outside a session. */
@@ -96,5 +127,13 @@ public final class EntryValidator {
       throw new RefusedInputException(
           "PERMISSION_DENIED", "The role of the author does not allow the entry: author=" + author);
     }
+  }
+
+  private boolean isFromHost() {
+    return state.hasFounding() && state.getMembership().isHost(forwarder);
+  }
+
+  private Scheduler getScheduler() {
+    return state.getMachine().environment().scheduler();
   }
 }

@@ -88,6 +88,36 @@ class ModifiedPeerTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 15, 16, 31, 32, 39})
+  void longBatchIsNotStoredFromItsForgedEntryOn(int forgedIndex)
+      throws InvalidProtocolBufferException {
+    int itemCount = countLogItems();
+    Entry first = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT));
+    Batch.Builder batch = Batch.newBuilder();
+    List<EntryId> parents = List.of();
+    for (int index = 0; index < 40; index++) {
+      Entry entry =
+          Entry.sign(
+              group.groupId,
+              member,
+              Entry.KIND_COMMIT,
+              parents,
+              first.getKeyId(),
+              first.getPayload());
+      SignedEntry.Builder message = SignedEntry.parseFrom(entry.toByteString()).toBuilder();
+      if (index == forgedIndex) {
+        message.setSignature(member.signHash(first.getId().hash()));
+      }
+      batch.addEntries(message.build().toByteString());
+      parents = List.of(Entry.parse(group.groupId, batch.getEntries(index)).getId());
+    }
+
+    assertThat(sendBatch(batch).receivedMessages)
+        .anyMatch(reply -> reply.getRefusal().getMessage().contains("invalid signature"));
+    assertThat(countLogItems()).isLessThanOrEqualTo(itemCount + forgedIndex);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void forgedStorageReceiptIsRefused(boolean insideProof) {
     EntryId commitId = Entry.parse(group.groupId, signCommit(member, Entry.KIND_COMMIT)).getId();
