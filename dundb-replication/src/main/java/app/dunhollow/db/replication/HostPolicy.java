@@ -3,11 +3,13 @@ package app.dunhollow.db.replication;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a host decides for all of its groups. Implementations are thread-safe. */
@@ -92,6 +94,14 @@ public interface HostPolicy {
   /** Returns whether {@code host} is known to be up, so that its answer is only late. */
   default boolean isResponding(MachineId host) {
     return false;
+  }
+
+  /**
+   * Makes each of {@code devices} open the group if it keeps that group dormant, until the result
+   * is cancelled. A group has one request at a time.
+   */
+  default Cancellable requestSessions(GroupId groupId, Set<MachineId> devices) {
+    return () -> {};
   }
 
   /** Returns whether {@code host} has answered in the present epoch. */

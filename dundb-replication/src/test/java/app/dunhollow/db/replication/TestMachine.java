@@ -1,9 +1,11 @@
 package app.dunhollow.db.replication;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.replication.engine.Replica;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -59,6 +62,9 @@ public final class TestMachine {
   public UnaryOperator<Environment> environmentDecorator = UnaryOperator.identity();
 
   public Consumer<ByteString> onMessage = message -> {};
+
+  /** On a host: the devices that it asks to open the group. */
+  public Set<MachineId> requestedDevices = Set.of();
 
   private final TestGroup group;
   private final boolean host;
@@ -264,6 +270,12 @@ public final class TestMachine {
       @Override
       public long getQuotaBytes(Founding founding) {
         return group.quotaBytes;
+      }
+
+      @Override
+      public Cancellable requestSessions(GroupId groupId, Set<MachineId> devices) {
+        requestedDevices = devices;
+        return () -> requestedDevices = Set.of();
       }
 
       @Override

@@ -3,6 +3,7 @@ package app.dunhollow.db.server.host;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.replication.HostPolicy;
@@ -10,6 +11,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.watch.WatchServer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +45,7 @@ final class FleetPolicy implements HostPolicy {
   private final Map<GroupId, Integer> repairTaskCounts = new ConcurrentHashMap<>();
 
   private final FeatureSet ownFeatures;
+  private volatile @Nullable WatchServer watchServer;
 
   /** What each host announced in its latest answer to a poll. */
   private final Map<MachineId, FeatureSet> hostFeatures = new ConcurrentHashMap<>();
@@ -54,6 +57,16 @@ final class FleetPolicy implements HostPolicy {
     epoch = new HostEpoch(environment.random().nextLong());
     fleetClock = new FleetClock(environment.clock());
     pauseDetector = new PauseDetector(environment, this::beginEpoch);
+  }
+
+  void setWatchServer(WatchServer server) {
+    watchServer = server;
+  }
+
+  @Override
+  public Cancellable requestSessions(GroupId groupId, Set<MachineId> devices) {
+    WatchServer server = watchServer;
+    return server == null ? () -> {} : server.requestSessions(groupId, devices);
   }
 
   void startPauseDetection() {

@@ -88,6 +88,7 @@ public final class HostService implements MeterBinder {
                 policy.getHostList().selectHostIds(groupId).contains(self)
                     ? storage.findDigest(groupId)
                     : null);
+    policy.setWatchServer(watchServer);
     maintenance.startTasks(watchServer::handleDigestChange);
     machine.network().acceptStreams(this::acceptStream);
   }

@@ -22,6 +22,7 @@ import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.replication.topology.HostForwarding;
 import app.dunhollow.db.replication.topology.HostSync;
 import app.dunhollow.db.replication.topology.HostTopology;
+import app.dunhollow.db.replication.watch.WriterRequest;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ final class HostEngine extends SyncEngine {
   private final HostPolicy policy;
   private final HostForwarding forwarding;
   private final HostTopology topology;
+  private final WriterRequest writerRequest;
 
   /** The value at the latest pass with a deferred request, which may wait for a greater one. */
   private long majorityExchangePosition;
@@ -46,6 +48,7 @@ final class HostEngine extends SyncEngine {
       Executor executor) {
     super(state, policy, executor);
     this.policy = policy;
+    writerRequest = new WriterRequest(state, sessions, policy);
     addComponent(new LevelReporter(state, sessions, new DeviceSightings(state, cursors), policy));
     forwarding =
         new HostForwarding(
@@ -178,6 +181,8 @@ final class HostEngine extends SyncEngine {
           session -> session.getConfirmations().recordMajorityPosition(majorityPosition));
       forwarding.discardReports();
       sendLog(topology.getAwaitedPosition());
+      writerRequest.updateRequest(
+          snapshotDemand.hasWaitingPeer() || snapshotDemand.hasUnservedInvitation());
       snapshotScheduler.updateSnapshots();
       topology.completeSyncs();
       if (!deferredRequests.isEmpty()) {
@@ -212,5 +217,6 @@ final class HostEngine extends SyncEngine {
   void close() {
     super.close();
     topology.abortSyncs();
+    writerRequest.cancel();
   }
 }

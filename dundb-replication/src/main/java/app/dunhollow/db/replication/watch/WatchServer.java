@@ -2,8 +2,10 @@ package app.dunhollow.db.replication.watch;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.error.StorageException;
@@ -16,6 +18,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,9 @@ public final class WatchServer {
   /** The lists are immutable. */
   private final Map<GroupId, List<DeviceWatch>> watches = new ConcurrentHashMap<>();
 
+  /** The devices to which each group is reported as changed, whatever its digest. */
+  private final Map<GroupId, Set<MachineId>> requestedDevices = new ConcurrentHashMap<>();
+
   /**
    * {@code findDigest} may block. It returns bytes that start with the digest of the group's stored
    * frontier, or null unless this host stores and owns the group.
@@ -65,6 +71,13 @@ public final class WatchServer {
     for (DeviceWatch watch : watches.getOrDefault(groupId, List.of())) {
       watch.executor.execute(() -> watch.reportIfChanged(groupId));
     }
+  }
+
+  /** See {@link app.dunhollow.db.replication.HostPolicy#requestSessions}. */
+  public Cancellable requestSessions(GroupId groupId, Set<MachineId> devices) {
+    requestedDevices.put(groupId, devices);
+    handleDigestChange(groupId);
+    return () -> requestedDevices.remove(groupId, devices);
   }
 
   private final class DeviceWatch implements StreamListener {
@@ -149,6 +162,9 @@ public final class WatchServer {
     }
 
     private boolean hasChanged(GroupId groupId) {
+      if (requestedDevices.getOrDefault(groupId, Set.of()).contains(stream.getPeer())) {
+        return true;
+      }
       try {
         ByteString stored = findDigest.apply(groupId);
         return stored == null || !stored.startsWith(digests.get(groupId));

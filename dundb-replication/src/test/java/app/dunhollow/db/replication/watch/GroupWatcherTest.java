@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
@@ -24,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,31 @@ class GroupWatcherTest {
     scheduler.advanceTime(2 * DELAY_MILLIS);
 
     assertThat(watches).filteredOn(watch -> watch.openDue).containsExactly(changed);
+  }
+
+  @Test
+  void hostOpensAnUnchangedGroupOnlyOnTheDevicesThatItRequests() {
+    List<TestWatch> watches = addWatches(2);
+    scheduler.advanceTime(1_000);
+    WatchServer server = hosts.get(0).server;
+
+    server.requestSessions(watches.get(0).groupId, Set.of(machine.identity().getId()));
+    server.requestSessions(watches.get(1).groupId, Set.of(Identity.generate(random).getId()));
+    scheduler.advanceTime(2 * DELAY_MILLIS);
+
+    assertThat(watches).filteredOn(watch -> watch.openDue).containsExactly(watches.get(0));
+  }
+
+  @Test
+  void requestOpensALaterWatchUnlessItWasCancelled() {
+    List<TestWatch> watches = addWatches(2);
+    Set<MachineId> devices = Set.of(machine.identity().getId());
+    hosts.get(0).server.requestSessions(watches.get(0).groupId, devices);
+    hosts.get(0).server.requestSessions(watches.get(1).groupId, devices).cancel();
+
+    scheduler.advanceTime(1_000);
+
+    assertThat(watches).filteredOn(watch -> watch.openDue).containsExactly(watches.get(0));
   }
 
   @Test
