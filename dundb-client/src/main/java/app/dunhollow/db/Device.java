@@ -1,5 +1,6 @@
 package app.dunhollow.db;
 
+import app.dunhollow.db.internal.startup.Preloader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,14 @@ public interface Device extends AutoCloseable {
   /** Starts to configure the device that keeps its data in {@code dataDirectory}. */
   static DeviceBuilder builder(Path dataDirectory) {
     return new DeviceBuilder(dataDirectory);
+  }
+
+  /**
+   * Starts to load the library on other threads, and returns at once. {@link DeviceBuilder#open}
+   * does the same, so call this only if the app has other work to do first.
+   */
+  static void preload() {
+    Preloader.startOnce();
   }
 
   /**

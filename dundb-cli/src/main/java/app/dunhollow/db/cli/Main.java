@@ -3,6 +3,7 @@ package app.dunhollow.db.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.cli.server.HostCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
@@ -70,6 +71,10 @@ public final class Main {
   public static void main(String[] arguments) {
     // By default, the JVM repeats a failed name lookup from its cache for 10 s.
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
+    if (arguments.length > 0 && arguments[0].equals("join")) {
+      // The classes of the join load while picocli builds its parser.
+      Device.preload();
+    }
     ParentWatchdog.installIfRequested();
     // Building the parsers of all commands would slow down the start of each.
     List<Class<?>> selected = selectCommand(COMMANDS, arguments);
