@@ -8,7 +8,6 @@ import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.SchemaChange;
-import app.dunhollow.db.tables.storage.StoredRow;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
@@ -19,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -231,18 +231,37 @@ public final class Merger {
       mergeRows(tableId, rows, index -> causality);
       return;
     }
+    insertRows(
+        tableId,
+        rows,
+        index -> table.computeChecksum(rows.get(index).key(), rows.get(index).state()),
+        causality);
+  }
+
+  /**
+   * Stores a snapshot's distinct {@code rows}, of which none has a state yet. {@code getChecksum}
+   * takes the index of a row.
+   */
+  public void insertRows(
+      ByteString tableId,
+      List<KeyedRow> rows,
+      IntUnaryOperator getChecksum,
+      SnapshotCausality causality) {
     prepareForBatch(rows);
     RowBatchMerge merge = createBatchMerge(tableId);
     rows.forEach(row -> merge.addHistory(row, causality));
-    table.writeRows(
-        writer -> {
-          for (KeyedRow row : rows) {
-            if (!row.state().isEmpty()) {
-              writer.writeRow(row, StoredRow.ABSENT);
-              changedRows.addRow(tableId, row.key());
-            }
-          }
-        });
+    store
+        .getRows(tableId)
+        .writeRows(
+            writer -> {
+              for (int index = 0; index < rows.size(); index++) {
+                KeyedRow row = rows.get(index);
+                if (!row.state().isEmpty()) {
+                  writer.writeNewRow(row, getChecksum.applyAsInt(index));
+                  changedRows.addRow(tableId, row.key());
+                }
+              }
+            });
   }
 
   /** Like {@link #mergeSortedRows}, for {@code rows} in any order. */

@@ -45,8 +45,9 @@ public record RowState(Base base, Map<String, Cell> cells) {
     if (cell != null && base.hasRow() && cell.version().isAfter(base.floor())) {
       return cell;
     }
-    return base.values().containsKey(column)
-        ? new Cell(base.version(), base.values().get(column))
+    Object value = base.values().get(column);
+    return value != null || base.values().containsKey(column)
+        ? new Cell(base.version(), value)
         : null;
   }
 

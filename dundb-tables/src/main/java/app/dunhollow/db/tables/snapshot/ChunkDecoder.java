@@ -33,11 +33,12 @@ record ChunkDecoder(
     @Nullable List<ByteString> tableIds) {
   /**
    * Consecutive rows of one table, the sum of their hashes, and their histories by key. Only a
-   * reusable chunk gives a {@code tableId}.
+   * reusable chunk gives a {@code tableId}, and the {@code checksums} of the rows.
    */
   record DecodedSegment(
       ByteString tableId,
       List<KeyedRow> rows,
+      List<Integer> checksums,
       long digest,
       Map<ByteString, RowHistory> histories) {}
 
@@ -45,7 +46,7 @@ record ChunkDecoder(
   List<DecodedSegment> decodeChunk(ByteString chunk) {
     ColumnReader reader = new ColumnReader(vocabulary, chunk, ChunkLimits.MAX_VALUE_BYTES);
     VersionDictionary dictionary = VersionDictionary.readFrom(reader, authors, commitCount);
-    RowHasher hasher = new RowHasher();
+    RowHasher hasher = tableIds == null ? new RowHasher() : null;
     List<DecodedSegment> segments = new ArrayList<>();
     int remainingFieldCount = ChunkLimits.MAX_FIELD_COUNT;
     int segmentCount = reader.readCount(ChunkLimits.MAX_FIELD_COUNT);
@@ -56,14 +57,18 @@ record ChunkDecoder(
       SegmentReader segment = new SegmentReader(reader, columnIds, tableIds != null);
       remainingFieldCount -= checkRange("Field count", segment.countFields(), remainingFieldCount);
       List<KeyedRow> rows = segment.readRows(dictionary);
+      List<Integer> checksums = new ArrayList<>(rows.size());
       long digest = 0;
       for (KeyedRow row : rows) {
-        digest +=
-            tableIds == null
-                ? hasher.computeHash(row, segment.getColumnIds())
-                : RowDigests.computeDigest(tableHash, row);
+        if (hasher != null) {
+          digest += hasher.computeHash(row, segment.getColumnIds());
+        } else {
+          int checksum = RowChecksums.computeChecksum(tableHash, row.key(), row.state());
+          checksums.add(checksum);
+          digest += RowDigests.extendChecksum(checksum, row);
+        }
       }
-      segments.add(new DecodedSegment(tableId, rows, digest, new HashMap<>()));
+      segments.add(new DecodedSegment(tableId, rows, checksums, digest, new HashMap<>()));
     }
     BinaryReader histories =
         new BinaryReader(

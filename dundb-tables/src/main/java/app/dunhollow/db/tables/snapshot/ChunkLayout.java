@@ -8,7 +8,6 @@ import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Which rows each chunk of a reusable snapshot holds, as its header states. The rows form
@@ -20,6 +19,7 @@ final class ChunkLayout {
   private final HeaderBody header;
   private final List<RangeList> sequences = new ArrayList<>();
   private final int[] rangeCounts;
+  private final int[] lastChunkIndexes;
 
   /** Throws {@link MalformedDataException} if {@code header} is invalid. */
   ChunkLayout(HeaderBody header) {
@@ -37,7 +37,14 @@ final class ChunkLayout {
       sequences.add(RangeList.parse(table.getDeletedRanges(), getLastChunkIndex()));
     }
     rangeCounts = new int[getLastChunkIndex() + 1];
-    sequences.forEach(list -> list.ranges().forEach(range -> rangeCounts[range.chunkIndex()]++));
+    lastChunkIndexes = new int[header.getTablesCount()];
+    for (int index = 0; index < sequences.size(); index++) {
+      int tableIndex = toTableIndex(index);
+      for (RangeList.Range range : sequences.get(index).ranges()) {
+        rangeCounts[range.chunkIndex()]++;
+        lastChunkIndexes[tableIndex] = Math.max(lastChunkIndexes[tableIndex], range.chunkIndex());
+      }
+    }
   }
 
   /** Returns the layout of {@code headerChunk}, or {@link #EMPTY} if it has no valid one. */
@@ -96,11 +103,7 @@ final class ChunkLayout {
   }
 
   /** Returns the last chunk with a row of the table at {@code tableIndex}, or 0. */
-  int findLastChunkIndex(int tableIndex) {
-    return Stream.of(true, false)
-        .flatMap(live -> getSequence(toSequenceIndex(tableIndex, live)).ranges().stream())
-        .mapToInt(RangeList.Range::chunkIndex)
-        .max()
-        .orElse(0);
+  int getLastChunkIndex(int tableIndex) {
+    return lastChunkIndexes[tableIndex];
   }
 }

@@ -80,7 +80,8 @@ final class SnapshotComparison implements SnapshotCheck {
     for (DecodedSegment segment : segments) {
       List<KeyedRow> rows = findDifferingRows(segment);
       if (!rows.isEmpty()) {
-        differences.add(new DecodedSegment(segment.tableId(), rows, 0, segment.histories()));
+        differences.add(
+            new DecodedSegment(segment.tableId(), rows, List.of(), 0, segment.histories()));
       }
     }
     // Decoding costs little beside the merge of most rows of a chunk.
@@ -118,7 +119,11 @@ final class SnapshotComparison implements SnapshotCheck {
             (tableId, segment) ->
                 segments.add(
                     new DecodedSegment(
-                        tableId, segment.rows(), segment.digest(), segment.histories())));
+                        tableId,
+                        segment.rows(),
+                        List.of(),
+                        segment.digest(),
+                        segment.histories())));
       }
     } catch (MalformedDataException e) {
       verifier = null;

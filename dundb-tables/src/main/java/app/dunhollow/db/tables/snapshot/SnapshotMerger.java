@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * the chunks after it are ignored.
  */
 public final class SnapshotMerger implements SnapshotInstaller {
+  private static final String SELECT_ANY_STATE =
+      "SELECT 1 FROM _dundb_visible UNION ALL SELECT 1 FROM _dundb_hidden";
+
   private final TableStore store;
   private final Merger merger;
   private final Runnable markUncommitted;
@@ -50,6 +53,13 @@ public final class SnapshotMerger implements SnapshotInstaller {
   private @Nullable SnapshotVerifier verifier;
 
   private @Nullable SnapshotComparison comparison;
+
+  /** Null unless this installer has written every stored row. */
+  private @Nullable InstalledKeys installedKeys;
+
+  /** The store's count of row writes after this installer's latest. */
+  private long rowWriteCount;
+
   private Runnable recordMarkedConflicts = () -> {};
   private boolean invalid;
 
@@ -196,15 +206,25 @@ public final class SnapshotMerger implements SnapshotInstaller {
     if (header.hasGroupName()) {
       merger.mergeGroupName(header.getGroupName());
     }
+    if (store.getConnection().queryValue(SELECT_ANY_STATE) == null) {
+      installedKeys = new InstalledKeys(header.getChunkDigestsCount());
+      rowWriteCount = store.getChecksums().getRowWriteCount();
+    }
   }
 
   private void mergeSegment(ByteString tableId, DecodedSegment segment) {
     causality.setHistories(segment.histories());
+    if (rowWriteCount != store.getChecksums().getRowWriteCount() || segment.checksums().isEmpty()) {
+      installedKeys = null;
+    }
     if (requireNonNull(verifier).hasKeyOrder()) {
       merger.mergeSortedRows(tableId, segment.rows(), causality);
+    } else if (installedKeys != null && installedKeys.addKeys(tableId, segment.rows())) {
+      merger.insertRows(tableId, segment.rows(), segment.checksums()::get, causality);
     } else {
       merger.mergeSnapshotRows(tableId, segment.rows(), causality);
     }
+    rowWriteCount = store.getChecksums().getRowWriteCount();
   }
 
   private void reportInvalid(int chunkIndex, Exception cause) {

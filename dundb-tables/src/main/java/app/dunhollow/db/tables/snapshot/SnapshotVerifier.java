@@ -136,7 +136,7 @@ public final class SnapshotVerifier {
             index ->
                 chunks == null
                     ? index < progress.getCompleteTableCount()
-                    : chunks.findLastChunkIndex(index) <= progress.getChunkIndex())
+                    : chunks.getLastChunkIndex(index) <= progress.getChunkIndex())
         .mapToObj(header::getTables)
         .collect(Collectors.toList());
   }

@@ -22,6 +22,7 @@ public final class ChecksumTotals {
   private static final int RECORD_BYTES = 3 * Integer.BYTES;
 
   private int rowSum;
+  private long rowWriteCount;
   private int schemaSum;
   private int groupNameHash;
   private ByteString storedRecord = ByteString.EMPTY;
@@ -81,6 +82,11 @@ public final class ChecksumTotals {
     return (long) rowSum << Integer.SIZE | Integer.toUnsignedLong(schemaSum);
   }
 
+  /** Returns a number that grows with each write of a row's state. */
+  public long getRowWriteCount() {
+    return rowWriteCount;
+  }
+
   void clearSums() {
     rowSum = 0;
     schemaSum = 0;
@@ -92,6 +98,7 @@ public final class ChecksumTotals {
 
   void replaceRow(int previousChecksum, int checksum) {
     rowSum += checksum - previousChecksum;
+    rowWriteCount++;
   }
 
   void addSchemaChange(ByteString author, ByteString change) {

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.storage;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.RowKeys;
 import com.google.protobuf.ByteString;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,13 @@ final class HiddenKeys {
           .replace(
               "%1$s",
               "format('%s-%s-%s-%s-%s', hex(substr(key, 2, 4)), hex(substr(key, 6, 2)), hex(substr(key, 8, 2)), hex(substr(key, 10, 2)), hex(substr(key, 12)))");
+
+  private static final byte[] PATTERN_BYTES = PATTERN.getBytes(StandardCharsets.US_ASCII);
+
+  /** For each tag from {@link #LOWER_CASE_TAG} on, the value of each byte as a digit, or -1. */
+  private static final byte[][] DIGIT_VALUES = {
+    listDigitValues(LOWER_CASE_TAG), listDigitValues(UPPER_CASE_TAG)
+  };
 
   private HiddenKeys() {}
 
@@ -94,23 +102,32 @@ final class HiddenKeys {
     if (key.size() != PATTERN.length()) {
       return null;
     }
-    String digits = getDigits(tag);
+    byte[] digitValues = DIGIT_VALUES[tag - LOWER_CASE_TAG];
+    byte[] text = key.toByteArray();
     byte[] packed = new byte[PACKED_LENGTH];
     packed[0] = (byte) tag;
-    int digitIndex = 0;
-    for (int index = 0; index < key.size(); index++) {
-      if (PATTERN.charAt(index) == 'x') {
-        int digit = digits.indexOf(key.byteAt(index));
-        if (digit < 0) {
+    int byteIndex = 1;
+    for (int index = 0; index < text.length; index++) {
+      if (PATTERN_BYTES[index] == 'x') {
+        // Each group has an even number of digits.
+        int value = digitValues[text[index] & 0xFF] << 4 | digitValues[text[++index] & 0xFF];
+        if (value < 0) {
           return null;
         }
-        int byteIndex = 1 + digitIndex / 2;
-        packed[byteIndex] = (byte) (packed[byteIndex] | (digit << getShift(digitIndex++)));
-      } else if (key.byteAt(index) != PATTERN.charAt(index)) {
+        packed[byteIndex++] = (byte) value;
+      } else if (text[index] != PATTERN_BYTES[index]) {
         return null;
       }
     }
     return Bytes.wrap(packed);
+  }
+
+  private static byte[] listDigitValues(int tag) {
+    byte[] values = new byte[1 << Byte.SIZE];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = (byte) getDigits(tag).indexOf(index);
+    }
+    return values;
   }
 
   private static String getDigits(int tag) {

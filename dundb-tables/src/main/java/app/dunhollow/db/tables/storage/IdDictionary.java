@@ -30,10 +30,12 @@ final class IdDictionary {
   }
 
   long assignNumber(ByteString id) {
-    if (!numbers.containsKey(id)) {
-      connection.execute("INSERT INTO _dundb_ids VALUES (?, ?)", (long) ids.size(), id);
-      addId(Bytes.wrap(id.toByteArray()));
+    Integer number = numbers.get(id);
+    if (number != null) {
+      return number;
     }
+    connection.execute("INSERT INTO _dundb_ids VALUES (?, ?)", (long) ids.size(), id);
+    addId(Bytes.wrap(id.toByteArray()));
     return findNumber(id);
   }
 

@@ -40,7 +40,7 @@ public final class RowChecksums {
   }
 
   /** Returns 0 for an empty {@code state}, which is never stored. */
-  static int computeChecksum(int tableHash, ByteString key, RowState state) {
+  public static int computeChecksum(int tableHash, ByteString key, RowState state) {
     if (state.isEmpty()) {
       return 0;
     }

@@ -19,6 +19,11 @@ public final class RowDigests {
 
   /** {@code tableHash} is the {@link RowChecksums#hashBytes} of the table's id. */
   public static long computeDigest(int tableHash, KeyedRow row) {
+    return extendChecksum(RowChecksums.computeChecksum(tableHash, row.key(), row.state()), row);
+  }
+
+  /** Returns the digest of {@code row}, whose {@code checksum} the caller has computed. */
+  public static long extendChecksum(int checksum, KeyedRow row) {
     long cellSum = 0;
     for (Map.Entry<String, Cell> cell : row.state().cells().entrySet()) {
       Version version = cell.getValue().version();
@@ -26,10 +31,7 @@ public final class RowDigests {
       cellSum += hashIncrements(cell.getKey(), cell.getValue().value());
     }
     Version base = row.state().base().version();
-    return combineHashes(
-        RowChecksums.computeChecksum(tableHash, row.key(), row.state()),
-        hashVersion(base.timestamp(), base.salt()),
-        cellSum);
+    return combineHashes(checksum, hashVersion(base.timestamp(), base.salt()), cellSum);
   }
 
   /** Returns the finalizer of SplitMix64 over {@code hash + number}. */

@@ -67,11 +67,11 @@ final class RowMetadata {
 
   private ByteString encodeBody(RowState state, List<Column> columns) {
     if (!isPlainInsert(state, columns)) {
-      return encodeAnyState(state, columns);
+      return encodeAnyState(state, columns, /* isPlain= */ false);
     }
     Version version = state.base().version();
     if (version.compareTo(plainInsertVersion) != 0 || plainInsertMetadata.isEmpty()) {
-      plainInsertMetadata = encodeAnyState(state, columns);
+      plainInsertMetadata = encodeAnyState(state, columns, /* isPlain= */ true);
       plainInsertVersion = version;
     }
     return plainInsertMetadata;
@@ -93,7 +93,7 @@ final class RowMetadata {
     return plain;
   }
 
-  private ByteString encodeAnyState(RowState state, List<Column> columns) {
+  private ByteString encodeAnyState(RowState state, List<Column> columns, boolean isPlain) {
     BinaryWriter writer = new BinaryWriter();
     Base base = state.base();
     writer.writeNumber(base.kind().getCode());
@@ -107,10 +107,11 @@ final class RowMetadata {
     }
     int[] sources = new int[columns.size()];
     int otherCount = base.values().size() + state.cells().size();
+    boolean hasIncrements = state.cells().containsKey(Increments.COLUMN_ID);
     writer.writeNumber(columns.size());
     for (int index = 0; index < sources.length; index++) {
       Column column = columns.get(index);
-      sources[index] = findSource(state, column);
+      sources[index] = isPlain ? FROM_BASE : findSource(state, column, hasIncrements);
       otherCount -= sources[index] == ELSEWHERE ? 0 : 1;
       writer.writeNumber(sources[index]);
       if (sources[index] == FROM_CELL) {
@@ -125,12 +126,12 @@ final class RowMetadata {
     return writer.toByteString();
   }
 
-  private static int findSource(RowState state, Column column) {
+  private static int findSource(RowState state, Column column, boolean hasIncrements) {
     Cell cell = state.findVisibleCell(column.id());
     if (cell == null
         || !column.affinity().preservesValue(cell.value())
         || column.isCounter()
-        || Increments.findSum(state, column.id()) != null) {
+        || (hasIncrements && Increments.findSum(state, column.id()) != null)) {
       return ELSEWHERE;
     }
     Cell update = state.cells().get(column.id());

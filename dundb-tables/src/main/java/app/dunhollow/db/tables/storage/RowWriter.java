@@ -86,6 +86,17 @@ public final class RowWriter {
     }
   }
 
+  /** Stores {@code row}, whose key has no state, with the {@code checksum} of its state. */
+  public void writeNewRow(KeyedRow row, int checksum) {
+    Long rowNumber = null;
+    if (isShown(row)) {
+      rowNumber = getApplicationTable().assignRowNumber(row);
+      getApplicationTable().insertRow(row, rowNumber);
+    }
+    checksums.replaceRow(0, checksum);
+    addRecord(row.key(), rowNumber, row.state(), checksum);
+  }
+
   /**
    * Stores only the metadata of {@code state}; {@code rowNumber} is null for a hidden state.
    *
@@ -95,6 +106,10 @@ public final class RowWriter {
       ByteString key, @Nullable Long rowNumber, RowState state, int previousChecksum) {
     int checksum = RowChecksums.computeChecksum(tableHash, key, state);
     checksums.replaceRow(previousChecksum, checksum);
+    addRecord(key, rowNumber, state, checksum);
+  }
+
+  private void addRecord(ByteString key, @Nullable Long rowNumber, RowState state, int checksum) {
     if (rowNumber == null) {
       hiddenRecords.addRow(
           tableNumber, HiddenKeys.packKey(key), metadata.encodeState(state, checksum, List.of()));
