@@ -26,17 +26,19 @@ final class HeadMessages {
     }
   }
 
+  /** Also accepts the state that activates a passive session. */
   static boolean isOrdinaryOpening(SyncMessage message) {
     SessionState state = message.getState();
     return state.getRoute().getNeeded()
-        && state.getRoute().getActive()
-        && state.getSummary().hasCursor()
+        && state.hasSummary()
         && isEmpty(clearSideFields(message).clearState().clearFeatures())
-        && isEmpty(state.toBuilder().clearRoute().clearSummary())
+        && isEmpty(
+            state.toBuilder().clearRoute().clearSummary().clearFounding().clearPullsBacklog())
         && isEmpty(
             state.getSummary().toBuilder()
                 .clearCursor()
                 .clearTips()
+                .clearFrontierHash()
                 .clearComplete()
                 .clearSnapshotWeight()
                 .clearLogEnd()
@@ -74,7 +76,7 @@ final class HeadMessages {
   static boolean isRouteChange(SyncMessage message) {
     return message.getState().getRoute().getNeeded()
         && isEmpty(clearSideFields(message).clearState())
-        && isEmpty(message.getState().toBuilder().clearRoute());
+        && isEmpty(message.getState().toBuilder().clearRoute().clearPullsBacklog());
   }
 
   /** Also accepts a message without a kind, which has an exchange number or the time. */

@@ -19,7 +19,10 @@ public interface HeadObserver {
   /** {@code head} has served the log up to its present end. */
   default void onPass(GroupId groupId, HeadRecord head) {}
 
-  /** The host, which had {@code cursor} for {@code device}, has answered {@code opening}. */
+  /**
+   * The host, which had {@code cursor} for {@code device}, has answered {@code opening}, or the
+   * state that activates a passive session.
+   */
   default void onAnswer(
       GroupId groupId,
       MachineId device,

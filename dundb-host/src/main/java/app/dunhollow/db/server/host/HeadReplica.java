@@ -149,8 +149,7 @@ final class HeadReplica {
     if (message.hasJoinRequest()) {
       return tryAdmit(stream, message, loaded, observer);
     }
-    if (!loaded.isMember(stream.getStream().getPeer())
-        || !loaded.log().hasPrefix(message.getState().getSummary().getCursor())) {
+    if (!loaded.isMember(stream.getStream().getPeer())) {
       return false;
     }
     addSession(
@@ -185,12 +184,13 @@ final class HeadReplica {
     return true;
   }
 
-  boolean tryHandle(HeadSession session, ByteString bytes) {
+  boolean tryHandle(HeadSession session, ByteString bytes, HeadObserver observer) {
     SyncMessage message = HeadMessages.parseMessage(bytes);
     if (message == null || !canContinue() || session.getStream().getSession() != session) {
       return false;
     }
-    if (!HeadSession.needsHead(message)) {
+    boolean activates = session.isActivatedBy(message);
+    if (!activates && !HeadSession.needsHead(message)) {
       return session.tryHandle(message, null);
     }
     GroupHead loaded = loadHead();
@@ -199,7 +199,9 @@ final class HeadReplica {
     }
     long previousEnd = loaded.log().getEnd();
     try {
-      return session.tryHandle(message, loaded);
+      return activates
+          ? loaded.log().isDurable() && session.tryActivate(message, loaded, policy, observer)
+          : session.tryHandle(message, loaded);
     } catch (CorruptRecordException e) {
       return false;
     } finally {

@@ -8,19 +8,12 @@ import app.dunhollow.db.replication.channel.ClockReport;
 import app.dunhollow.db.replication.channel.ExchangeReplies;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.feature.FeatureSet;
-import app.dunhollow.db.replication.log.Ancestry;
-import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
-import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
-import app.dunhollow.db.replication.log.LogItem;
-import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.progress.DeviceSightings;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
-import app.dunhollow.db.replication.proto.EntryReference;
-import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
@@ -34,14 +27,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ordinary session of one device, without the engine. A passive one only gets the host's route.
- * Between two events it needs neither the head record nor the log. A method that returns false has
- * changed nothing that the engine would misread, and leaves the event to it. Confined to the
- * group's executor.
+ * The ordinary session of one device, without the engine. A passive one gets no entries. Between
+ * two events it needs neither the head record nor the log. A method that returns false has changed
+ * nothing that the engine would misread, and leaves the event to it. Confined to the group's
+ * executor.
  */
 final class HeadSession {
   /** A larger backlog needs the engine's flow control. */
   private static final int MAX_BATCH_BYTES = 32 * 1024;
+
+  /** The engine pushes this much without credit to a device that asks for offers. */
+  private static final int MAX_UNREQUESTED_BYTES = 8 * 1024;
 
   /** Covers the entries that the {@code FanOutPacer} holds back while a classroom joins. */
   private static final int MAX_FAN_OUT_BYTES = 128 * 1024;
@@ -69,11 +65,10 @@ final class HeadSession {
   /** The end of the log at the admission of a joiner, until that has confirmed it; else 0. */
   private long joinTargetPosition;
 
-  /** The device holds, or will receive, this prefix of the log. */
-  private LogPosition sentPrefix;
+  private HeadLogSender sender;
 
-  /** What the device has named or sent after {@link #sentPrefix}. */
-  private @Nullable Coverage coverage;
+  /** The latest {@code SessionState.pulls_backlog} of the device. */
+  private boolean peerPulls;
 
   /** The device's latest batch, without its entries. */
   private @Nullable Batch lastBatch;
@@ -90,7 +85,10 @@ final class HeadSession {
   /** The position of the device's log that it knows to be confirmed. */
   private long confirmedPosition;
 
-  /** Takes over a session of a member, whose {@code handover} has a cursor in the log. */
+  /**
+   * Takes over a session of a member, whose {@code handover} has a cursor in the log if it is
+   * answered.
+   */
   HeadSession(
       GroupStream stream,
       Machine machine,
@@ -102,17 +100,18 @@ final class HeadSession {
     this.cursor = cursor;
     SyncMessage message = handover.opening();
     LogSummary summary = message.getState().getSummary();
+    sender = new HeadLogSender(summary.getCursor());
     route = message.getState().getRoute();
+    peerPulls = message.getState().getPullsBacklog();
     hostRoute = handover.hostRoute();
     features = new FeatureSet(message.getFeatures());
     writer = head.isWriter(getPeer());
-    sentPrefix = summary.getCursor();
     exchanges = new ExchangeReplies(machine.environment().clock());
     handleSideFields(message);
     opening = handover.answered() ? null : message;
     // Without tips, the device has a confirmation of its whole log.
     confirmedPosition =
-        summary.getTipsCount() == 0 && !summary.getComplete()
+        summary.getTipsCount() == 0 && !summary.getComplete() && !summary.hasFrontierHash()
             ? summary.getLogEnd().getPosition()
             : 0;
     Batch batch = handover.batch();
@@ -188,30 +187,49 @@ final class HeadSession {
         || batch.getConfirmationRequested();
   }
 
+  /** Returns whether {@code message} is for {@link #tryActivate}. */
+  boolean isActivatedBy(SyncMessage message) {
+    return opening == null && !route.getActive() && message.getState().getRoute().getActive();
+  }
+
+  /**
+   * Answers at once, since the device's batches follow without waiting. The log must be durable.
+   */
+  boolean tryActivate(
+      SyncMessage message, GroupHead head, HostPolicy policy, HeadObserver observer) {
+    if (!HeadMessages.isOrdinaryOpening(message)) {
+      return false;
+    }
+    handleSideFields(message);
+    return tryAnswer(message, head, policy, observer);
+  }
+
   boolean tryHandle(SyncMessage message, @Nullable GroupHead head) {
     if (opening != null || join != null) {
       return false;
     }
-    if (HeadMessages.isTransferEnd(message)) {
-      handleSideFields(message);
-      return true;
+    if (HeadMessages.isRouteChange(message)) {
+      recordState(message.getState());
+    } else if (!HeadMessages.isTransferEnd(message) && !tryHandleBatch(message, head)) {
+      return false;
     }
-    if (HeadMessages.isRouteChange(message)
-        && message.getState().getRoute().getActive() == route.getActive()) {
-      handleSideFields(message);
-      route = message.getState().getRoute();
-      return true;
-    }
+    handleSideFields(message);
+    return true;
+  }
+
+  private boolean tryHandleBatch(SyncMessage message, @Nullable GroupHead head) {
     Batch batch = message.getBatch();
-    if (!route.getActive()
-        || !HeadMessages.isOrdinaryBatch(message)
-        || Long.compareUnsigned(batch.getStoredPosition(), sentPrefix.getPosition()) > 0
+    long sentPosition = sender.getSentPrefix().getPosition();
+    if (!HeadMessages.isOrdinaryBatch(message)
+        || (route.getActive()
+            ? Long.compareUnsigned(batch.getStoredPosition(), sentPosition) > 0
+            : head != null)
         || awaitedBatches.size() == MAX_AWAITED_BATCH_COUNT
         || (head != null && !tryAppend(batch, head))) {
       return false;
     }
-    handleSideFields(message);
-    if (message.hasBatch()) {
+    // A passive session's positions are not worth a write, and its activation repeats them.
+    if (message.hasBatch() && route.getActive()) {
       recordBatch(batch, head == null ? 0 : head.log().getEnd());
     }
     return true;
@@ -237,27 +255,20 @@ final class HeadSession {
         sendMessage(SyncMessage.newBuilder().setState(createState(policy)));
       }
     }
-    if (!route.getActive()) {
-      return true;
+    SyncMessage request = opening;
+    if (request != null) {
+      return head != null && tryAnswer(request, head, policy, observer);
     }
     Batch.Builder batch = Batch.newBuilder();
-    if (head != null) {
-      SyncMessage request = opening;
-      if ((request != null && !tryApplyTips(request.getState().getSummary(), head))
-          || !tryAddEntries(batch, head)) {
+    if (head != null && route.getActive()) {
+      if (!tryAddEntries(sender, batch, head, MAX_FAN_OUT_BYTES)) {
         return false;
       }
-      if (request != null) {
-        CursorRecord previousCursor = cursor;
-        SessionState state = answerOpening(request.getState().getSummary(), head, policy);
-        observer.onAnswer(
-            head.groupId(), getPeer(), previousCursor, request, state, batch.getEntriesList());
-      }
-      positionOwed |= !sentPrefix.equals(head.log().getPrefix());
-      sentPrefix = head.log().getPrefix();
-      coverage = null;
+      positionOwed |= sender.markSent(head.log());
     }
-    if (batchOwed || batch.getEntriesCount() > 0 || exchanges.isReplyOwed()) {
+    if (batchOwed
+        || batch.getEntriesCount() > 0
+        || (route.getActive() && exchanges.isReplyOwed())) {
       sendBatch(batch);
     }
     return true;
@@ -265,7 +276,7 @@ final class HeadSession {
 
   /** Sends the positions that have waited for another batch. The log must be durable. */
   void sendPositions() {
-    if (positionOwed && opening == null && route.getActive()) {
+    if (positionOwed && opening == null) {
       sendBatch(Batch.newBuilder());
     }
   }
@@ -284,14 +295,20 @@ final class HeadSession {
     }
     return stream.createHandover(
         hostRoute,
-        opening != null
-            ? opening
-            : SessionHandover.createOpening(
-                route, sentPrefix, confirmedPosition, features, exchanges.getPeerNumber()),
+        opening != null ? opening : createOpening(),
         lastBatch == null
             ? null
             : lastBatch.toBuilder().setConfirmationRequested(awaitsMajority() || batchOwed).build(),
         opening == null);
+  }
+
+  private SyncMessage createOpening() {
+    SyncMessage message =
+        SessionHandover.createOpening(
+            route, sender.getSentPrefix(), confirmedPosition, features, exchanges.getPeerNumber());
+    return message.toBuilder()
+        .setState(message.getState().toBuilder().setPullsBacklog(peerPulls))
+        .build();
   }
 
   private void answerJoin(List<SyncMessage.Builder> messages) {
@@ -313,7 +330,7 @@ final class HeadSession {
   }
 
   private boolean tryAppend(Batch batch, GroupHead head) {
-    List<EntryId> assumedIds = findIds(batch.getAssumedList());
+    List<EntryId> assumedIds = HeadLogSender.findIds(batch.getAssumedList());
     GroupHead.Additions additions =
         assumedIds != null && head.log().getAncestry().containsAll(assumedIds)
             ? head.validateEntries(
@@ -326,7 +343,7 @@ final class HeadSession {
       return false;
     }
     head.appendNewEntries(additions.entries());
-    additions.entries().forEach(entry -> getCoverage(head).addEntry(entry.getId()));
+    additions.entries().forEach(entry -> sender.recordHeldEntry(entry.getId(), head.log()));
     return true;
   }
 
@@ -351,45 +368,58 @@ final class HeadSession {
     }
   }
 
-  /** An unknown tip must continue a chain that the device's cursor covers, or it may be a fork. */
-  private boolean tryApplyTips(LogSummary summary, GroupHead head) {
-    List<EntryId> tips = findIds(summary.getTipsList());
-    Ancestry ancestry = head.log().getAncestry();
-    return tips != null
-        && tips.stream()
-            .allMatch(
-                tip ->
-                    getCoverage(head).addEntry(tip)
-                        || (ancestry.getLastPosition(tip.chain()) <= sentPrefix.getPosition()
-                            && ancestry.getTips(tip.chain()).stream()
-                                .allMatch(own -> own.sequence() < tip.sequence())));
+  /**
+   * Answers the {@code request} that opens or activates this session, and sends what an active
+   * device lacks. Changes nothing if it returns false.
+   */
+  private boolean tryAnswer(
+      SyncMessage request, GroupHead head, HostPolicy policy, HeadObserver observer) {
+    SessionState requested = request.getState();
+    LogSummary summary = requested.getSummary();
+    HeadLogSender newSender = HeadLogSender.forSummary(summary, head.log());
+    Batch.Builder batch = Batch.newBuilder();
+    boolean active = requested.getRoute().getActive();
+    int maxBytes = requested.getPullsBacklog() ? MAX_UNREQUESTED_BYTES : MAX_BATCH_BYTES;
+    if (newSender == null
+        || (active
+            && !(newSender.tryApplyTips(summary, head.log())
+                && tryAddEntries(newSender, batch, head, maxBytes)))) {
+      return false;
+    }
+    CursorRecord previousCursor = cursor;
+    SessionState state = describeLog(summary, head, policy);
+    observer.onAnswer(
+        head.groupId(), getPeer(), previousCursor, request, state, batch.getEntriesList());
+    sender = newSender;
+    opening = null;
+    recordState(requested);
+    stream.getStream().markAuthorized();
+    sendMessage(SyncMessage.newBuilder().setState(state).setFeatures(machine.features().bits()));
+    if (active) {
+      sender.markSent(head.log());
+      sendBatch(batch);
+    }
+    return true;
   }
 
-  private boolean tryAddEntries(Batch.Builder batch, GroupHead head) {
-    EntryLog log = head.log();
-    long position =
-        coverage == null
-            ? sentPrefix.getPosition()
-            : coverage.extendPrefix(sentPrefix.getPosition(), log.getEnd());
-    if (position == log.getEnd()) {
-      return true;
-    }
-    for (LogItem item :
-        log.readItems(position + 1, opening == null ? MAX_FAN_OUT_BYTES : MAX_BATCH_BYTES)) {
-      if (coverage == null || !coverage.containsItem(item)) {
-        if (!head.isSendable(item)) {
-          return false;
-        }
-        batch.addEntries(((EntryItem) item).getEntry());
-      }
-      position++;
-    }
-    return position == log.getEnd() && stream.getStream().isWritable();
+  private boolean tryAddEntries(
+      HeadLogSender source, Batch.Builder batch, GroupHead head, int maxBytes) {
+    return source.tryAddEntries(batch, head, maxBytes)
+        && (batch.getEntriesCount() == 0 || stream.getStream().isWritable());
   }
 
-  private SessionState answerOpening(LogSummary summary, GroupHead head, HostPolicy policy) {
+  private void recordState(SessionState state) {
+    route = state.getRoute();
+    peerPulls = state.getPullsBacklog();
+    if (!route.getActive()) {
+      sender.discardCoverage();
+    }
+  }
+
+  private SessionState describeLog(LogSummary summary, GroupHead head, HostPolicy policy) {
     EntryLog log = head.log();
-    boolean equal = LogSummaries.matchesTips(summary, log.getAncestry());
+    boolean equal =
+        summary.hasFrontierHash() || LogSummaries.matchesTips(summary, log.getAncestry());
     if (equal) {
       cursor =
           PeerCursors.advanceCursor(
@@ -411,10 +441,6 @@ final class HeadSession {
     if (remainingBytes != null) {
       state.setRemainingQuotaBytes(remainingBytes);
     }
-    stream.getStream().markAuthorized();
-    sendMessage(SyncMessage.newBuilder().setState(state).setFeatures(machine.features().bits()));
-    opening = null;
-    batchOwed = true;
     return state.build();
   }
 
@@ -432,7 +458,8 @@ final class HeadSession {
   private void sendBatch(Batch.Builder batch) {
     long storedPosition = lastBatch == null ? 0 : lastBatch.getPosition().getPosition();
     batch
-        .setPosition(sentPrefix)
+        .setPosition(sender.getSentPrefix())
+        .setMore(!route.getActive())
         .setStoredPosition(storedPosition)
         .setReplicatedPosition(replicatedPosition);
     exchanges.addReply(batch);
@@ -448,21 +475,5 @@ final class HeadSession {
       clockReport.addWallTime(message, clock);
     }
     stream.getStream().sendMessage(message.build().toByteString());
-  }
-
-  private Coverage getCoverage(GroupHead head) {
-    if (coverage == null) {
-      coverage = new Coverage(head.log().getAncestry());
-    }
-    return coverage;
-  }
-
-  /** Returns null if a reference is malformed. */
-  private static @Nullable List<EntryId> findIds(List<EntryReference> references) {
-    try {
-      return EntryId.fromMessages(references);
-    } catch (RefusedInputException e) {
-      return null;
-    }
   }
 }

@@ -166,7 +166,7 @@ final class HostedGroup implements ReplicaListener {
   void handleMessage(HeadSession session, ByteString message, Runnable passToEngine) {
     dispatchEvent(
         () -> {
-          boolean handled = head.tryHandle(session, message);
+          boolean handled = head.tryHandle(session, message, owner.getHeadObserver());
           if (handled) {
             session.getStream().getStream().releaseBytes(message.size());
           }

@@ -23,6 +23,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HeadReplicaTest {
   private static final ByteString HEAD_KEY = RecordType.HEAD.createKey();
@@ -200,6 +202,20 @@ class HeadReplicaTest {
 
     assertThat(countEngineLoads()).isGreaterThan(loadCount);
     assertThat(countReconnects()).isEqualTo(reconnectCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void lossOfAnOwnerLoadsNoEngine(int rank) {
+    double loadCount = countEngineLoads();
+
+    fleet.listOwners(founder.groupId).get(rank).kill();
+    fleet.scheduler.advanceTime(20_000);
+    member.writeText("second");
+    member.awaitReplicated();
+    fleet.waitUntil(() -> founder.texts.contains("second"));
+
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
   }
 
   @Test

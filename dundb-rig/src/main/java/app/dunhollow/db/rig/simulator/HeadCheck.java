@@ -85,6 +85,8 @@ final class HeadCheck implements HeadObserver {
       SessionState state,
       List<ByteString> entries) {
     host.world.trace.countState(RareState.ANSWER_FROM_HEAD_RECORD);
+    host.world.trace.countStateIf(
+        !opening.getState().getSummary().hasCursor(), RareState.HEAD_RECORD_ANSWER_WITHOUT_CURSOR);
     if (!getReplica(groupId).corruptKeys.isEmpty()) {
       return;
     }
@@ -96,9 +98,11 @@ final class HeadCheck implements HeadObserver {
     // The copy's policy knows no fleet time and no unreachable host.
     SessionState actualState =
         state.toBuilder().clearFleetMillis().setRoute(Route.getDefaultInstance()).build();
+    boolean active = opening.getState().getRoute().getActive();
+    // The head requests no offers.
     Invariant.HEAD_EQUALS_ENGINE.check(
-        answers.size() >= 2
-            && answers.get(0).getState().equals(actualState)
+        answers.size() >= (active ? 2 : 1)
+            && answers.get(0).getState().toBuilder().clearPullsBacklog().build().equals(actualState)
             && answers.stream()
                 .flatMap(answer -> answer.getBatch().getEntriesList().stream())
                 .toList()

@@ -1,0 +1,113 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.EntryReference;
+import app.dunhollow.db.replication.proto.LogPosition;
+import app.dunhollow.db.replication.proto.LogSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the device of a {@link HeadSession} holds of the host's log, and what it lacks. */
+final class HeadLogSender {
+  /** The device holds, or will receive, this prefix of the log. */
+  private LogPosition sentPrefix;
+
+  /** What the device has named or sent after {@link #sentPrefix}. */
+  private @Nullable Coverage coverage;
+
+  HeadLogSender(LogPosition sentPrefix) {
+    this.sentPrefix = sentPrefix;
+  }
+
+  /** Returns null unless {@code summary} describes the device's log without a further message. */
+  static @Nullable HeadLogSender forSummary(LogSummary summary, EntryLog log) {
+    if (summary.hasFrontierHash()) {
+      return summary.getFrontierHash().equals(log.getAncestry().computeFrontierHash(List.of()))
+          ? new HeadLogSender(log.getPrefix())
+          : null;
+    }
+    if (summary.hasCursor() && log.hasPrefix(summary.getCursor())) {
+      return new HeadLogSender(summary.getCursor());
+    }
+    return summary.getComplete() ? new HeadLogSender(LogPosition.getDefaultInstance()) : null;
+  }
+
+  /** Returns null if a reference is malformed. */
+  static @Nullable List<EntryId> findIds(List<EntryReference> references) {
+    try {
+      return EntryId.fromMessages(references);
+    } catch (RefusedInputException e) {
+      return null;
+    }
+  }
+
+  LogPosition getSentPrefix() {
+    return sentPrefix;
+  }
+
+  /** Records that the device holds {@code id}, and returns whether {@code log} has it too. */
+  boolean recordHeldEntry(EntryId id, EntryLog log) {
+    if (coverage == null) {
+      coverage = new Coverage(log.getAncestry());
+    }
+    return coverage.addEntry(id);
+  }
+
+  /** An unknown tip must continue a chain that the device's cursor covers, or it may be a fork. */
+  boolean tryApplyTips(LogSummary summary, EntryLog log) {
+    List<EntryId> tips = findIds(summary.getTipsList());
+    Ancestry ancestry = log.getAncestry();
+    return tips != null
+        && tips.stream()
+            .allMatch(
+                tip ->
+                    recordHeldEntry(tip, log)
+                        || (ancestry.getLastPosition(tip.chain()) <= sentPrefix.getPosition()
+                            && ancestry.getTips(tip.chain()).stream()
+                                .allMatch(own -> own.sequence() < tip.sequence())));
+  }
+
+  /**
+   * Adds all that the device lacks to {@code batch}, unless that exceeds about {@code maxBytes}.
+   */
+  boolean tryAddEntries(Batch.Builder batch, GroupHead head, int maxBytes) {
+    EntryLog log = head.log();
+    long position =
+        coverage == null
+            ? sentPrefix.getPosition()
+            : coverage.extendPrefix(sentPrefix.getPosition(), log.getEnd());
+    if (position == log.getEnd()) {
+      return true;
+    }
+    for (LogItem item : log.readItems(position + 1, maxBytes)) {
+      if (coverage == null || !coverage.containsItem(item)) {
+        if (!head.isSendable(item)) {
+          return false;
+        }
+        batch.addEntries(((EntryItem) item).getEntry());
+      }
+      position++;
+    }
+    return position == log.getEnd();
+  }
+
+  /** Records that the device has been sent all of {@code log}. Returns whether that is more. */
+  boolean markSent(EntryLog log) {
+    boolean advanced = !sentPrefix.equals(log.getPrefix());
+    sentPrefix = log.getPrefix();
+    coverage = null;
+    return advanced;
+  }
+
+  /** Forgets what refers to the loaded log, which a passive session must not keep in memory. */
+  void discardCoverage() {
+    coverage = null;
+  }
+}
