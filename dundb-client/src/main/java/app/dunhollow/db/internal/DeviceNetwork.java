@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.transport.SocketTransport;
@@ -18,6 +19,8 @@ final class DeviceNetwork {
       List<Identity> aliases) {
     SocketTransport.Builder builder =
         SocketTransport.builder(identity).aliases(aliases).localSharing(options.localSharing);
+    String keyName = Bytes.encodeText(identity.getId().bytes().substring(0, 6));
+    builder.ticketFile(options.dataDirectory.resolve("tickets-".concat(keyName)));
     options.relays.forEach(builder::relay);
     options.advertisedAddresses.forEach(builder::advertise);
     if (listenAddress != null) {

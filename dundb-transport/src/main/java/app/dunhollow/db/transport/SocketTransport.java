@@ -15,6 +15,7 @@ import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.Proxy;
 import app.dunhollow.db.transport.socket.ServerLocation;
 import app.dunhollow.db.transport.socket.SocketServer;
+import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,6 +40,7 @@ public final class SocketTransport implements AutoCloseable {
   private final MachineId localId;
   private final SocketNetwork sockets;
   private final SessionNetwork sessions;
+  private final @Nullable TicketFile tickets;
   private volatile @Nullable LanDiscovery discovery;
 
   private SocketTransport(Builder builder, TransportThreads threads) {
@@ -49,11 +51,23 @@ public final class SocketTransport implements AutoCloseable {
     NoiseHandshaker handshaker =
         new NoiseHandshaker(builder.identity, builder.aliases, policy.getEnvironment().random());
     if (builder.workQueueDepth != null) {
+      handshaker.issueTickets(policy.getEnvironment().clock());
       handshaker.cacheStaticSecrets(
           (int)
               Math.min(
                   Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CACHED_SECRET,
                   MAX_CACHED_SECRET_COUNT));
+    }
+    tickets =
+        builder.ticketPath == null
+            ? null
+            : new TicketFile(
+                builder.ticketPath,
+                builder.identity,
+                policy.getEnvironment(),
+                threads.getBlockingExecutor());
+    if (tickets != null) {
+      handshaker.useTickets(tickets.getStore());
     }
     sessions =
         new SessionNetwork(
@@ -131,6 +145,9 @@ public final class SocketTransport implements AutoCloseable {
       discovery.close();
     }
     sockets.close();
+    if (tickets != null) {
+      tickets.close();
+    }
     threads.release();
   }
 
@@ -145,6 +162,7 @@ public final class SocketTransport implements AutoCloseable {
     boolean localSharing;
     @Nullable Proxy proxy;
     @Nullable SSLContext sslContext;
+    private @Nullable Path ticketPath;
     private List<Identity> aliases = List.of();
     private UnaryOperator<PacketNetwork> decorator = UnaryOperator.identity();
 
@@ -163,6 +181,12 @@ public final class SocketTransport implements AutoCloseable {
     /** Also accepts the sessions that peers open with one of {@code identities}. */
     public Builder aliases(List<Identity> identities) {
       aliases = List.copyOf(identities);
+      return this;
+    }
+
+    /** Resumes sessions with hosts, and keeps their tickets in the file at {@code path}. */
+    public Builder ticketFile(Path path) {
+      ticketPath = path;
       return this;
     }
 

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.runtime.DaemonThreads;
 import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.socket.HostResolver;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
@@ -69,6 +70,11 @@ public final class TransportThreads {
 
   HandshakeQueue getHandshakeQueue() {
     return handshakeQueue;
+  }
+
+  /** Returns threads that may block, as for a name lookup or a file. */
+  Executor getBlockingExecutor() {
+    return resolverExecutor;
   }
 
   HostResolver getResolver() {

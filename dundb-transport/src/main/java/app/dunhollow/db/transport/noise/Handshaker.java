@@ -15,6 +15,19 @@ public interface Handshaker {
     /** Returns the first message, which starts with at least 8 random bytes. */
     ByteString getMessage();
 
+    /** Returns {@code FirstFlight.ticket}, which is empty for a full handshake. */
+    default ByteString getTicket() {
+      return ByteString.EMPTY;
+    }
+
+    /**
+     * Returns whether this is a resumption that has failed with {@code refusal}. If so, the next
+     * handshake with the peer is a full one.
+     */
+    default boolean tryDiscardTicket(String refusal) {
+      return false;
+    }
+
     /** Throws {@link IOException} unless {@code response} is the dialed peer's. Succeeds once. */
     Completion completeHandshake(ByteString response) throws IOException;
   }
@@ -42,4 +55,9 @@ public interface Handshaker {
 
   /** Reads {@code message}; throws {@link IOException} with the reason to refuse it. */
   Acceptance acceptHandshake(ByteString message) throws IOException;
+
+  /** Like {@link #acceptHandshake}, for a {@code message} that came with {@code ticket}. */
+  default Acceptance acceptResumption(ByteString ticket, ByteString message) throws IOException {
+    return acceptHandshake(message);
+  }
 }

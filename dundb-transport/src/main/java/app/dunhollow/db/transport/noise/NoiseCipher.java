@@ -1,16 +1,22 @@
 package app.dunhollow.db.transport.noise;
 
+import app.dunhollow.db.transport.wire.Ticket;
 import com.southernstorm.noise.protocol.CipherStatePair;
 import com.southernstorm.noise.protocol.HandshakeState;
 import java.net.ProtocolException;
 import java.security.GeneralSecurityException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.crypto.BadPaddingException;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /** The two keys of a completed Noise handshake. */
 final class NoiseCipher implements PacketCipher {
   private final SecretKeySpec sendKey;
   private final SecretKeySpec receiveKey;
+  private @Nullable Supplier<Ticket> ticketSource;
+  private @Nullable Consumer<Ticket> ticketSink;
 
   /** Takes the keys of a completed {@code handshake}, and erases its other secrets. */
   NoiseCipher(HandshakeState handshake) {
@@ -18,6 +24,32 @@ final class NoiseCipher implements PacketCipher {
     sendKey = ((AesGcmCipher) ciphers.getSender()).getKey();
     receiveKey = ((AesGcmCipher) ciphers.getReceiver()).getKey();
     handshake.destroy();
+  }
+
+  void setTicketSource(Supplier<Ticket> source) {
+    ticketSource = source;
+  }
+
+  void setTicketSink(Consumer<Ticket> sink) {
+    ticketSink = sink;
+  }
+
+  @Override
+  public @Nullable Ticket pollTicket() {
+    Supplier<Ticket> source = ticketSource;
+    if (source == null) {
+      return null;
+    }
+    ticketSource = null;
+    return source.get();
+  }
+
+  @Override
+  public void storeTicket(Ticket ticket) {
+    if (ticketSink != null) {
+      ticketSink.accept(ticket);
+      ticketSink = null;
+    }
   }
 
   @Override

@@ -201,6 +201,14 @@ final class Dial implements ChannelSearch.Owner {
 
   @Override
   public void onRefusal(Address address, String reason) {
+    if (writer != null && writer.getHandshake().tryDiscardTicket(reason)) {
+      abandonHandshake();
+      firstProbeMicros.clear();
+      search.getPool().closeChannels(channel -> true);
+      search.stop();
+      search.start(getPriority());
+      return;
+    }
     for (PendingStream pending : streamsById.values()) {
       boolean allRefused =
           pending.unrefusedAddresses().remove(address) && pending.unrefusedAddresses().isEmpty();

@@ -229,7 +229,10 @@ final class InitiationReader {
 
   private Accepted computeHandshake(Initiation lastPart, FirstFlight flight) throws IOException {
     long dialId = lastPart.getDialId();
-    Handshaker.Acceptance acceptance = context.handshaker().acceptHandshake(flight.getHandshake());
+    Handshaker.Acceptance acceptance =
+        flight.getTicket().isEmpty()
+            ? context.handshaker().acceptHandshake(flight.getHandshake())
+            : context.handshaker().acceptResumption(flight.getTicket(), flight.getHandshake());
     ByteString plaintext =
         acceptance.getEarlyKey().decrypt(flight.getEarlyData(), ByteString.EMPTY);
     if (plaintext == null || dialId != PacketCodec.deriveId(flight.getHandshake())) {

@@ -28,7 +28,7 @@ final class InitiationWriter {
 
   static final int PART_BYTES = PacketChannel.MAX_DATAGRAM_BYTES - PART_OVERHEAD_BYTES;
 
-  /** Leaves room for the Noise message, the nonce and the tags. */
+  /** Leaves room for the Noise message, a ticket, the nonce and the tags. */
   static final int MAX_EARLY_DATA_BYTES = MAX_PART_COUNT * PART_BYTES - 256;
 
   /** Allows an answer of one empty and one full-sized packet. */
@@ -73,6 +73,7 @@ final class InitiationWriter {
       flight =
           FirstFlight.newBuilder()
               .setHandshake(handshake.getMessage())
+              .setTicket(handshake.getTicket())
               .setEarlyData(earlyKey.encrypt(newEarlyData.toByteString(), ByteString.EMPTY, random))
               .build()
               .toByteString();

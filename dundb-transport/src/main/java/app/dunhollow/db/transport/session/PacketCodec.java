@@ -95,6 +95,10 @@ final class PacketCodec {
     return sessionId;
   }
 
+  PacketCipher getCipher() {
+    return cipher;
+  }
+
   /** Returns the number of the next packet. */
   long getSentCount() {
     return sentCount;

@@ -10,6 +10,7 @@ import app.dunhollow.db.transport.recovery.SegmentReceiver;
 import app.dunhollow.db.transport.stream.StreamMultiplexer;
 import app.dunhollow.db.transport.wire.Packet;
 import app.dunhollow.db.transport.wire.Segment;
+import app.dunhollow.db.transport.wire.Ticket;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -112,8 +113,16 @@ final class PacketExchange {
       receiver.limitDeliveredSegments(UNAUTHORIZED_SEGMENT_COUNT);
     }
     boolean challenged = path.getToken() != 0 && path.getToken() != previousToken;
+    if (packet.hasTicket()) {
+      codec.getCipher().storeTicket(packet.getTicket());
+    }
     if (packet.getPing() || challenged) {
-      sendAck(path, nowMicros);
+      Packet.Builder answer = createControlPacket(nowMicros);
+      Ticket ticket = path.getToken() == 0 ? codec.getCipher().pollTicket() : null;
+      if (ticket != null) {
+        answer.setTicket(ticket);
+      }
+      path.sendPacket(encodePacket(path, answer, false, nowMicros));
     }
   }
 

@@ -12,6 +12,7 @@ import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -26,6 +27,7 @@ final class TestPeer {
   final InterceptedNetwork packets;
   SessionNetwork network;
   Consumer<RecordedStream> onAccept = stream -> stream.stream.markAuthorized();
+  BiConsumer<NoiseHandshaker, Clock> handshakerSetup = (handshaker, clock) -> {};
   long clockOffsetMillis;
   long handshakeDelayMillis;
   private final SessionFixture fixture;
@@ -53,9 +55,11 @@ final class TestPeer {
             return fixture.scheduler.getMonotonicMillis();
           }
         };
+    NoiseHandshaker handshaker = new NoiseHandshaker(identity, fixture.random);
+    handshakerSetup.accept(handshaker, clock);
     network =
         new SessionNetwork(
-            new NoiseHandshaker(identity, fixture.random),
+            handshaker,
             packets,
             new DialPolicy(new Environment(clock, fixture.random, threads)),
             new HandshakeQueue(this::startHandshake, clock, 16 << 20),

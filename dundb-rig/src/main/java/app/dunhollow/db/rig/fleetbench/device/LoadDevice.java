@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.transport.noise.NoiseHandshaker;
+import app.dunhollow.db.transport.noise.TicketStore;
 import app.dunhollow.db.transport.path.DialPolicy;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import java.util.ArrayList;
@@ -79,6 +80,7 @@ final class LoadDevice {
     if (onlineMemberCount++ == 0) {
       if (handshaker == null) {
         handshaker = new NoiseHandshaker(key, context.random);
+        handshaker.useTickets(new TicketStore(context.environment.clock(), List.of(), () -> {}));
       }
       instance = context.random.nextLong();
       network =
