@@ -304,11 +304,11 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
       @Override
       public boolean isDerivableFrom(
-          Iterator<ByteString> chunks,
+          List<ByteString> chunks,
           BigInteger commitCount,
           Consumer<BiConsumer<MachineId, ByteString>> commits) {
         Set<String> knownRows = new TreeSet<>();
-        chunks.forEachRemaining(chunk -> knownRows.add(chunk.toStringUtf8()));
+        chunks.forEach(chunk -> knownRows.add(chunk.toStringUtf8()));
         commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
         return knownRows.containsAll(pinnedRows);
       }

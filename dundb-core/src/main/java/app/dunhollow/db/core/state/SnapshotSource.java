@@ -3,7 +3,7 @@ package app.dunhollow.db.core.state;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -43,7 +43,7 @@ public interface SnapshotSource extends AutoCloseable {
    * @param commitCount the number of commits up to the snapshot's frontier
    */
   default boolean isDerivableFrom(
-      Iterator<ByteString> chunks,
+      List<ByteString> chunks,
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     return false;

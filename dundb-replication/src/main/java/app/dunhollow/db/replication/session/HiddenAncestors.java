@@ -198,7 +198,7 @@ public final class HiddenAncestors implements SyncComponent {
       return tables != null
           && snapshotKey != null
           && tables.isDerivableFrom(
-              snapshot.readPlaintext(snapshotKey),
+              snapshot.listPlaintext(snapshotKey),
               Frontiers.countCommits(manifest.getFrontier()),
               visitor ->
                   LongStream.rangeClosed(coverage.extendPrefix(0, log.getEnd()) + 1, log.getEnd())

@@ -7,6 +7,7 @@ import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -116,11 +117,23 @@ public final class StoredSnapshot {
 
   /** Reads and decrypts the chunks one at a time, header first. */
   public Iterator<ByteString> readPlaintext(SymmetricKey key) {
+    return listPlaintext(key).iterator();
+  }
+
+  /** Returns a view of the chunks, header first, which reads and decrypts one at each access. */
+  public List<ByteString> listPlaintext(SymmetricKey key) {
     SnapshotCipher cipher = openCipher(key);
-    return IntStream.range(0, manifest.getChunkCount())
-        .mapToObj(
-            index -> index == 0 ? cipher.getHeader() : cipher.decryptChunk(index, readChunk(index)))
-        .iterator();
+    return new AbstractList<>() {
+      @Override
+      public ByteString get(int index) {
+        return index == 0 ? cipher.getHeader() : cipher.decryptChunk(index, readChunk(index));
+      }
+
+      @Override
+      public int size() {
+        return manifest.getChunkCount();
+      }
+    };
   }
 
   /** Reads every chunk, so that a corrupt one is found before any row is installed. */

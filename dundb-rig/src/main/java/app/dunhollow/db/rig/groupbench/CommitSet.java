@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -125,7 +126,7 @@ final class CommitSet implements ReplicatedState {
 
       @Override
       public boolean isDerivableFrom(
-          Iterator<ByteString> chunks,
+          List<ByteString> chunks,
           BigInteger commitCount,
           Consumer<BiConsumer<MachineId, ByteString>> commits) {
         return true;

@@ -11,7 +11,7 @@ import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.HeaderChunk;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
@@ -56,7 +56,7 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
 
   @Override
   public boolean isDerivableFrom(
-      Iterator<ByteString> chunks,
+      List<ByteString> chunks,
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     return source.isDerivableFrom(chunks, commitCount, commits);

@@ -5,9 +5,13 @@ import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
 import app.dunhollow.db.tables.snapshot.format.TableManifest;
+import app.dunhollow.db.tables.storage.TableStore;
+import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Which rows each chunk of a reusable snapshot holds, as its header states. The rows form
@@ -79,6 +83,14 @@ final class ChunkLayout {
 
   int getLastChunkIndex() {
     return header.getChunkDigestsCount();
+  }
+
+  /** Returns the tables of the header in its order, and then the others of {@code store}. */
+  List<ByteString> listTableIds(TableStore store) {
+    Set<ByteString> tableIds = new LinkedHashSet<>();
+    header.getTablesList().forEach(table -> tableIds.add(table.getGenesis()));
+    tableIds.addAll(VerifiedScan.listTableIds(store));
+    return List.copyOf(tableIds);
   }
 
   /** A table that the header lacks has empty sequences. */

@@ -12,16 +12,13 @@ import app.dunhollow.db.tables.snapshot.format.TableManifest;
 import app.dunhollow.db.tables.storage.RowChecksums;
 import app.dunhollow.db.tables.storage.RowDigests;
 import app.dunhollow.db.tables.storage.TableStore;
-import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -68,10 +65,7 @@ final class IncrementalEncoder {
     // A reused chunk refers to these three lists by index, so they only grow.
     header.addAllAuthors(layout.getHeader().getAuthorsList());
     header.addAllColumnIds(layout.getHeader().getColumnIdsList());
-    Set<ByteString> distinctIds = new LinkedHashSet<>();
-    layout.getHeader().getTablesList().forEach(table -> distinctIds.add(table.getGenesis()));
-    distinctIds.addAll(VerifiedScan.listTableIds(store));
-    tableIds = List.copyOf(distinctIds);
+    tableIds = layout.listTableIds(store);
     indexes = new HeaderIndexes(header);
     recentRows =
         new RecentRows(

@@ -15,13 +15,13 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.snapshot.format.InstallProgress;
 import app.dunhollow.db.tables.storage.TableStore;
-import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,7 +31,7 @@ import java.util.stream.LongStream;
 /**
  * Compares tables with a snapshot and commits. A change is identified by its table, key and
  * version, and takes 8 bytes of memory. Increments share one version, so each session's total also
- * counts as a change.
+ * counts as a change. A reusable chunk whose digest equals that of the stored rows is not read.
  */
 final class KnownChanges {
   private final MessageDigest sha256 = Hashes.createDigest();
@@ -45,16 +45,27 @@ final class KnownChanges {
   /** See {@link SnapshotEncoder#isDerivableFrom}. Throws if the tables are damaged. */
   static boolean containsAll(
       TableStore store,
-      Iterator<ByteString> chunks,
+      List<ByteString> chunks,
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     LongStream.Builder hashes = LongStream.builder();
     KnownChanges known = new KnownChanges(hashes);
+    ByteString header = chunks.get(0);
+    ChunkLayout layout = ChunkLayout.parseOrEmpty(header);
+    List<ByteString> tableIds = layout.listTableIds(store);
+    ChunkSurvey survey = new ChunkSurvey(store, layout, tableIds, timestamp -> {});
+    BitSet equalChunks = survey.findEqualChunks();
     try {
-      SnapshotVerifier verifier =
-          new SnapshotVerifier(store, chunks.next(), commitCount, InstallProgress.newBuilder());
+      InstallProgress.Builder progress = InstallProgress.newBuilder();
+      SnapshotVerifier verifier = new SnapshotVerifier(store, header, commitCount, progress);
       verifier.getSchemaChanges().forEach(known::addSchemaChange);
-      chunks.forEachRemaining(chunk -> known.addChunk(verifier, chunk));
+      for (int index = 1; index < chunks.size(); index++) {
+        if (equalChunks.get(index)) {
+          progress.setChunkIndex(index);
+        } else {
+          known.addChunk(verifier, chunks.get(index));
+        }
+      }
     } catch (MalformedDataException | InvalidSqlException e) {
       return false;
     }
@@ -66,11 +77,13 @@ final class KnownChanges {
         new KnownChanges(
             hash -> contained.compareAndSet(true, Arrays.binarySearch(sortedHashes, hash) >= 0));
     store.getCatalog().getChanges().forEach(stored::addSchemaChange);
-    VerifiedScan scan = new VerifiedScan(store);
-    for (ByteString tableId : VerifiedScan.listTableIds(store)) {
-      scan.scanTable(tableId, row -> stored.addRow(tableId, row.key(), row.state()));
+    for (int index = 0; index < survey.getSequenceCount(); index++) {
+      ByteString tableId = tableIds.get(ChunkLayout.toTableIndex(index));
+      survey.scanRows(
+          index,
+          chunkIndex -> !equalChunks.get(chunkIndex),
+          (rangeIndex, row, history) -> stored.addRow(tableId, row.key(), row.state()));
     }
-    scan.finish();
     return contained.get();
   }
 

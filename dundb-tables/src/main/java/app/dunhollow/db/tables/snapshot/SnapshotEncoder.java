@@ -23,7 +23,7 @@ import app.dunhollow.db.tables.storage.VerifiedScan;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.HashMap;
-import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -137,7 +137,7 @@ public final class SnapshotEncoder implements SnapshotSource {
 
   @Override
   public boolean isDerivableFrom(
-      Iterator<ByteString> chunks,
+      List<ByteString> chunks,
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     return KnownChanges.containsAll(

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.core.state.SnapshotSource;
 import app.dunhollow.db.tables.TestDevice;
 import app.dunhollow.db.tables.capture.LocalTransaction;
+import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,13 +16,19 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A stale device that has merged a snapshot can tell whether its own commits add anything to it.
  */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class KnownChangesTest {
+  @Parameter boolean reusable;
+
   private final VirtualScheduler scheduler = new VirtualScheduler();
   private TestDevice stale;
   private TestDevice builder;
@@ -86,8 +93,22 @@ class KnownChangesTest {
     assertThat(isDerivable(snapshot, stale.commits)).isTrue();
   }
 
+  @Test
+  void needsOnlyTheReusableChunksThatDifferFromTheRows() {
+    TestSnapshot snapshot = mergeSnapshot();
+    for (int index = 1; index < snapshot.chunks().size(); index++) {
+      snapshot = snapshot.withChunk(index, ByteString.copyFromUtf8("unread"));
+    }
+
+    assertThat(isDerivable(snapshot, List.of())).isEqualTo(reusable);
+  }
+
   private TestSnapshot mergeSnapshot() {
-    TestSnapshot snapshot = TestSnapshot.build(builder, SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES);
+    int chunkValueBytes = 100;
+    TestSnapshot snapshot =
+        reusable
+            ? new TestDraft(TestDraft.NO_BASE).buildSnapshot(builder, chunkValueBytes)
+            : TestSnapshot.build(builder, SnapshotEncoder.DEFAULT_CHUNK_VALUE_BYTES);
     assertThat(snapshot.installInto(stale)).isTrue();
     return snapshot;
   }
@@ -95,7 +116,7 @@ class KnownChangesTest {
   private boolean isDerivable(TestSnapshot snapshot, List<LocalTransaction.Output> commits) {
     try (SnapshotSource tables = stale.database.openSnapshot()) {
       return tables.isDerivableFrom(
-          snapshot.chunks().iterator(),
+          snapshot.chunks(),
           BigInteger.ZERO,
           visitor -> commits.forEach(commit -> visitor.accept(stale.id, commit.payload())));
     }
