@@ -18,6 +18,15 @@ final class SmallerSnapshot {
   /** A smaller gain does not repay the round trips, and the peer's comparison of its rows. */
   private static final long MIN_SAVED_BYTES = 256 * 1024;
 
+  /**
+   * Local writes wait for the merge of a snapshot's differing rows, but only for one commit of a
+   * backlog. Up to this size that wait is about 250 ms at most; see journal/snapshot-atomicity.md.
+   */
+  private static final long SMALL_SNAPSHOT_BYTES = 1024 * 1024;
+
+  /** Commits that mostly insert rows take two to three times the bytes of those rows' chunks. */
+  private static final int LARGE_SNAPSHOT_FACTOR = 4;
+
   private final ReplicaState state;
   private final Channel channel;
   private final DeletedValueFilter deletedValues;
@@ -30,7 +39,8 @@ final class SmallerSnapshot {
   }
 
   /**
-   * Returns the current snapshot if it is smaller than its part of the backlog; each at most once.
+   * Returns the current snapshot if it is smaller than its part of the backlog, and a large one
+   * only if it is several times smaller; each at most once.
    */
   @Nullable StoredSnapshot findSnapshot(LongSupplier estimateBacklogBytes) {
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
@@ -41,7 +51,8 @@ final class SmallerSnapshot {
     Manifest manifest = snapshot.getManifest();
     Membership membership = state.getMembership();
     long tailBytes = state.getLog().getCommitBytes() - snapshot.getState().getCoveredCommitBytes();
-    long minBacklogBytes = manifest.getByteCount() + tailBytes + MIN_SAVED_BYTES;
+    int factor = manifest.getByteCount() > SMALL_SNAPSHOT_BYTES ? LARGE_SNAPSHOT_FACTOR : 1;
+    long minBacklogBytes = factor * manifest.getByteCount() + tailBytes + MIN_SAVED_BYTES;
     return manifest.isReusable()
             && state.getLog().getCommitBytes() > minBacklogBytes
             && channel.hasFeature(Feature.READS_LEVEL_2)

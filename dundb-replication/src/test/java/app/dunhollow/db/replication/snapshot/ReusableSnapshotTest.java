@@ -198,6 +198,25 @@ class ReusableSnapshotTest {
     assertThat(member.getStatus().caughtUp()).isTrue();
   }
 
+  /** The merge of a snapshot cannot pause for local writes, and a series of commits can. */
+  @Test
+  void returningMemberGetsTheCommitsIfALargeSnapshotIsOnlySomewhatSmaller() {
+    TestMachine member = createGroup(3).addMember();
+    member.powerOff();
+    group.founder.writeRows("draft", 2 * ROW_COUNT, ROW_BYTES);
+    group.founder.writeRow(TestDisk.DELETE_PREFIX + "draft");
+    group.founder.writeRows("final", ROW_COUNT, ROW_BYTES);
+    group.founder.createInvitation();
+    group.waitUntilQuiet();
+    int initialCount = member.disk.installedSnapshotCount;
+
+    member.start();
+    group.waitUntilQuiet();
+
+    assertThat(member.disk.getRows()).isEqualTo(group.founder.disk.getRows());
+    assertThat(member.disk.installedSnapshotCount).isEqualTo(initialCount);
+  }
+
   @Test
   void snapshotAfterAnInvalidOneReusesNoChunk() {
     createGroup(1);
