@@ -2,8 +2,10 @@ package app.dunhollow.db.replication;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * A period in which a host has run without a stop or a pause, and the groups that have caught up in
@@ -11,6 +13,9 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class HostEpoch {
   private record RemoteCopy(GroupId groupId, MachineId host) {}
+
+  /** The summaries under the previous host list, and the groups to which they still apply. */
+  private record EarlierSummaries(Set<MachineId> hosts, Predicate<GroupId> keepsOwners) {}
 
   private final long id;
   private final Set<GroupId> caughtUpGroups = ConcurrentHashMap.newKeySet();
@@ -21,6 +26,11 @@ public final class HostEpoch {
 
   /** The copies whose first summary differed, and that have not been fetched. */
   private final Set<RemoteCopy> differentCopies = ConcurrentHashMap.newKeySet();
+
+  /** Includes the hosts that have sent their summaries under an earlier host list. */
+  private final Set<MachineId> everSummarizedHosts = ConcurrentHashMap.newKeySet();
+
+  private volatile EarlierSummaries earlierSummaries = new EarlierSummaries(Set.of(), id -> false);
 
   /** {@code id} must differ between the epochs of a host. */
   public HostEpoch(long id) {
@@ -61,10 +71,20 @@ public final class HostEpoch {
   /** Records the end of a scan by {@code host} that began in this epoch. */
   public void markSummarized(MachineId host) {
     summarizedHosts.add(host);
+    everSummarizedHosts.add(host);
   }
 
-  /** Call before a new host list takes effect, under which the hosts share other groups. */
-  public void discardSummaries() {
+  /** Returns whether {@link #markSummarized} was called for {@code host} under any host list. */
+  public boolean hasEverSummarized(MachineId host) {
+    return everSummarizedHosts.contains(host);
+  }
+
+  /**
+   * Call before a new host list takes effect, under which the hosts share other groups. The
+   * summaries stay valid for the groups that match {@code keepsOwners}.
+   */
+  public void discardSummaries(Predicate<GroupId> keepsOwners) {
+    earlierSummaries = new EarlierSummaries(new HashSet<>(summarizedHosts), keepsOwners);
     summarizedHosts.clear();
   }
 
@@ -73,7 +93,9 @@ public final class HostEpoch {
    * copy. Both hosts must own the group.
    */
   public boolean isCoveredBySummaries(GroupId groupId, MachineId host) {
-    return summarizedHosts.contains(host)
+    EarlierSummaries earlier = earlierSummaries;
+    return (summarizedHosts.contains(host)
+            || (earlier.hosts().contains(host) && earlier.keepsOwners().test(groupId)))
         && !differentCopies.contains(new RemoteCopy(groupId, host))
         && !erasedGroups.contains(groupId);
   }

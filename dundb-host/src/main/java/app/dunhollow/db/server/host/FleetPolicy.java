@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * which groups can differ from their copies on other hosts. Thread-safe.
  */
 final class FleetPolicy implements HostPolicy {
+  private static final long COMPARISON_TIMEOUT_MILLIS = 30_000;
+
   private volatile HostList hostList;
 
   private final Environment environment;
@@ -37,6 +39,9 @@ final class FleetPolicy implements HostPolicy {
 
   /** The hosts whose summaries have all arrived since their last outage and the latest list. */
   private final Set<MachineId> comparedHosts = ConcurrentHashMap.newKeySet();
+
+  /** See {@link #expectComparison}. */
+  private final Map<MachineId, Long> comparisonDeadlines = new ConcurrentHashMap<>();
 
   /** The groups whose latest sync has not reached all of their hosts. */
   private final Set<GroupId> unsynchronizedGroups = ConcurrentHashMap.newKeySet();
@@ -78,13 +83,16 @@ final class FleetPolicy implements HostPolicy {
     fleetClock.discardTimes();
     unreachableHosts.clear();
     reachedHosts.clear();
+    comparisonDeadlines.clear();
     comparedHosts.clear();
     epoch = new HostEpoch(environment.random().nextLong());
   }
 
   void setHostList(HostList newList) {
     comparedHosts.clear();
-    epoch.discardSummaries();
+    HostList previousList = hostList;
+    epoch.discardSummaries(
+        groupId -> previousList.selectHosts(groupId).equals(newList.selectHosts(groupId)));
     hostList = newList;
     fleetClock.retainHosts(newList);
   }
@@ -95,6 +103,7 @@ final class FleetPolicy implements HostPolicy {
 
   void markUnreachable(MachineId host) {
     comparedHosts.remove(host);
+    comparisonDeadlines.remove(host);
     unreachableHosts.add(host);
   }
 
@@ -119,9 +128,21 @@ final class FleetPolicy implements HostPolicy {
     comparedHosts.add(host);
   }
 
+  /**
+   * Lets the reachable {@code host} count as compared while that comparison runs, so that the
+   * groups in use open no sessions to find their differences. An append still needs equal
+   * frontiers.
+   */
+  void expectComparison(MachineId host) {
+    comparisonDeadlines.put(
+        host, environment.clock().getMonotonicMillis() + COMPARISON_TIMEOUT_MILLIS);
+  }
+
   boolean isCompared(MachineId host) {
     pauseDetector.checkClock();
-    return comparedHosts.contains(host);
+    return comparedHosts.contains(host)
+        || environment.clock().getMonotonicMillis()
+            < comparisonDeadlines.getOrDefault(host, Long.MIN_VALUE);
   }
 
   int countComparedHosts() {

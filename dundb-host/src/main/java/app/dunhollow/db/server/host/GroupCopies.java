@@ -8,11 +8,13 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.engine.HeadBuilder;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.SignedManifest;
 import app.dunhollow.db.replication.snapshot.Manifest;
@@ -25,6 +27,7 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.proto.GroupCopy;
 import com.google.protobuf.ByteString;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -97,6 +100,12 @@ final class GroupCopies {
       storeSnapshot(state, source, copy);
     }
     state.getLog().commit();
+    // It reads the committed control records.
+    HeadRecord head = HeadBuilder.buildHeadOfCopy(state, policy);
+    if (head != null) {
+      state.getStore().putMessage(RecordType.HEAD.createKey(), head);
+      state.getStore().commit();
+    }
 
     store.records.put(
         HostStorage.DIGEST_KEY,
@@ -132,18 +141,24 @@ final class GroupCopies {
     state.getSnapshots().markComplete(snapshot, state.getLog());
   }
 
-  /** An empty store that keeps the changes of its only commit. */
+  /** An empty store that keeps the changes of its commits. */
   private static final class CapturingStore implements GroupStore {
     final SortedMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
 
     @Override
     public @Nullable ByteString get(ByteString key) {
-      return null;
+      return records.get(key);
     }
 
     @Override
     public void scan(
-        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {}
+        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+      for (Map.Entry<ByteString, ByteString> record : records.subMap(startKey, endKey).entrySet()) {
+        if (!record.getValue().isEmpty() && !visitor.test(record.getKey(), record.getValue())) {
+          return;
+        }
+      }
+    }
 
     @Override
     public void commit(SortedMap<ByteString, ByteString> changes) {

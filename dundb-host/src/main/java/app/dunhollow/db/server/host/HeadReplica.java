@@ -12,6 +12,8 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.engine.GroupHandover;
+import app.dunhollow.db.replication.engine.HeadBuilder;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.join.FanOutPacer;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.progress.PeerCursors;
@@ -55,10 +57,13 @@ final class HeadReplica {
 
   private @Nullable GroupHead head;
 
-  /** The epoch in which the sessions began, and the version of the head record's host list. */
+  /** The epoch in which the sessions began. */
   private @Nullable HostEpoch epoch;
 
+  /** The latest host list that is known to select the head record's owners. */
   private long listVersion;
+
+  private long ownersHash;
 
   /** The end of the log at the latest pass. */
   private long passedLogEnd;
@@ -126,8 +131,7 @@ final class HeadReplica {
       epoch = present;
       sessions.forEach(this::closeSession);
     }
-    return sessions.isEmpty()
-        || (listVersion == policy.getHostList().getVersion() && isFleetInSync());
+    return sessions.isEmpty() || (hasPresentOwners() && isFleetInSync());
   }
 
   boolean tryAccept(GroupStream stream, OpeningMessage opening, HeadObserver observer) {
@@ -331,7 +335,7 @@ final class HeadReplica {
     sessions.clear();
     unloadHead();
     if (!handedOver.isEmpty() && !hasCaughtUp()) {
-      // A new host list has voided the summaries, but not what they proved about this group.
+      // A new host list or a returning owner does not void what the summaries proved for the group.
       requireNonNull(epoch).markCaughtUp(groupId);
     }
     handedOver.forEach(session -> engine.accept(session.getStream(), session.createHandover()));
@@ -365,7 +369,7 @@ final class HeadReplica {
     }
     positions[otherHosts.size()] = log.getEnd();
     long majorityPosition = HostTopology.findMajorityPosition(positions);
-    if (listVersion == policy.getHostList().getVersion()) {
+    if (hasPresentOwners()) {
       sessions.forEach(session -> session.recordMajorityPosition(majorityPosition));
     }
     forwarder.discardReports();
@@ -433,12 +437,22 @@ final class HeadReplica {
       }
       setHead(loaded);
     }
-    return listVersion == policy.getHostList().getVersion() ? loaded : null;
+    return hasPresentOwners() ? loaded : null;
+  }
+
+  private boolean hasPresentOwners() {
+    HostList list = policy.getHostList();
+    if (list.getVersion() > listVersion
+        && HeadBuilder.computeOwnersHash(list, groupId) == ownersHash) {
+      listVersion = list.getVersion();
+    }
+    return listVersion == list.getVersion();
   }
 
   private GroupHead setHead(GroupHead newHead) {
     updateHead(newHead);
     listVersion = newHead.record().getListVersion();
+    ownersHash = newHead.record().getOwnersHash();
     passedLogEnd = newHead.log().getEnd();
     return newHead;
   }
@@ -459,7 +473,7 @@ final class HeadReplica {
   private boolean hasCaughtUp() {
     HostEpoch present = policy.getEpoch();
     return present.hasCaughtUp(groupId)
-        || listOtherHosts().stream()
+        || policy.omitUnreachableHost(listOtherHosts()).stream()
             .allMatch(host -> present.isCoveredBySummaries(groupId, host.id()));
   }
 

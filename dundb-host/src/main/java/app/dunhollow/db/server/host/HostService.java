@@ -26,6 +26,7 @@ public final class HostService implements MeterBinder {
 
   private final HostedGroups groups;
   private final LoadShedder shedder;
+  private final StartupGate startupGate;
   private final FleetPeers peers;
   private final Maintenance maintenance;
   private final FleetCallServer callServer;
@@ -66,6 +67,7 @@ public final class HostService implements MeterBinder {
             storage::getStore,
             new GroupCommitter(storage, writer, machine.environment().clock()));
     shedder = new LoadShedder(machine.environment(), groups, policy::isAwaitingRepair);
+    startupGate = new StartupGate(machine, policy, storage, shedder);
     peers = new FleetPeers(machine, policy, executor, saveHostList);
     maintenance =
         new Maintenance(
@@ -138,7 +140,7 @@ public final class HostService implements MeterBinder {
         releases.countStream(openingMessage);
       }
       // A stream from a host continues work that the fleet has already accepted.
-      return (fromHost ? groups : shedder).acceptStream(stream, openingMessage);
+      return (fromHost ? groups : startupGate).acceptStream(stream, openingMessage);
     }
     if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
       return new ReplicationReceiver(stream, groups, scheduler);

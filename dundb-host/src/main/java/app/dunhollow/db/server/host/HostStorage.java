@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link StorageEngine} that can also list and erase groups, as background repair requires. */
 public interface HostStorage extends StorageEngine {
+  /** See {@link #hasManyGroups}. */
+  int MANY_GROUP_COUNT = 100;
+
   /** The key, in a group's store, of the digest that {@link #listSummaries} returns. */
   ByteString DIGEST_KEY = ByteString.EMPTY;
 
@@ -83,5 +86,10 @@ public interface HostStorage extends StorageEngine {
   /** Returns the digest of {@code groupId}, or null if the group is not stored. */
   default @Nullable ByteString findDigest(GroupId groupId) {
     return getStore(groupId).get(DIGEST_KEY);
+  }
+
+  /** Returns whether a comparison of digests is quicker than a session for each group in use. */
+  default boolean hasManyGroups() {
+    return getGroupCount() >= MANY_GROUP_COUNT;
   }
 }

@@ -55,6 +55,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
 
   @Override
   public void onPeerReturned(MachineId peer) {
+    expectComparisons(List.of(peer));
     refresher.refreshGradually();
     publisher.requestScan(List.of(peer));
   }
@@ -67,6 +68,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
 
   @Override
   public void onHostListChanged() {
+    expectComparisons(context.peers().listReachablePeers());
     refresher.refreshGradually();
     index.startLoad();
     publisher.requestScan(context.peers().listReachablePeers());
@@ -97,5 +99,13 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   @Override
   public void onNotOwned(GroupId groupId) {
     context.executor().execute(() -> repairQueue.addHandover(groupId));
+  }
+
+  private void expectComparisons(List<MachineId> peers) {
+    if (context.storage().hasManyGroups()) {
+      peers.stream()
+          .filter(context.peers()::hasAnswered)
+          .forEach(context.policy()::expectComparison);
+    }
   }
 }

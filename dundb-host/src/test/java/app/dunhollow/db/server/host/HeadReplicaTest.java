@@ -207,13 +207,19 @@ class HeadReplicaTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void lossOfAnOwnerLoadsNoEngine(int rank) {
+    // The first group predates the hosts' first comparison, so its next use needs a sync.
+    VirtualDevice first = VirtualDevice.found(fleet, fleet.credential, "first");
+    VirtualDevice second = first.startJoiner().awaitWritable();
+    founder.stop();
+    member.stop();
+    fleet.scheduler.advanceTime(20_000);
     double loadCount = countEngineLoads();
 
-    fleet.listOwners(founder.groupId).get(rank).kill();
+    fleet.listOwners(first.groupId).get(rank).kill();
     fleet.scheduler.advanceTime(20_000);
-    member.writeText("second");
-    member.awaitReplicated();
-    fleet.waitUntil(() -> founder.texts.contains("second"));
+    second.writeText("second");
+    second.awaitReplicated();
+    fleet.waitUntil(() -> first.texts.contains("second"));
 
     assertThat(countEngineLoads()).isEqualTo(loadCount);
   }

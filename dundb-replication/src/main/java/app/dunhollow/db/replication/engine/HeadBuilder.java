@@ -1,6 +1,10 @@
 package app.dunhollow.db.replication.engine;
 
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.maintenance.SnapshotBuildTimer;
@@ -14,8 +18,10 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
+import app.dunhollow.db.replication.topology.ClosureConfirmations;
 import app.dunhollow.db.replication.topology.HostForwarding;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Derives a host's {@link HeadRecord} from the state of a group. */
 public final class HeadBuilder {
+  /** An invitation expires by the fleet's time, which can be behind this host's. */
+  private static final long CLOCK_MARGIN_MILLIS = 24 * 3_600_000L;
+
   private HeadBuilder() {}
 
   /** Returns null if the group needs the engine for every commit. */
@@ -43,6 +52,7 @@ public final class HeadBuilder {
             .setControlBytes(state.getLog().getControlBytes())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())
             .setListVersion(list.getVersion())
+            .setOwnersHash(computeOwnersHash(list, state.getGroupId()))
             .setFeatures(state.getMachine().features().bits())
             .setMaxLogBytes(
                 new HostQuota(state, policy).getQuotaBytes(policy)
@@ -63,6 +73,38 @@ public final class HeadBuilder {
       head.addInvitations(describeJoins(state, invitation));
     }
     return head.setRequirement(SnapshotRequirement.combineRequirements(invitations)).build();
+  }
+
+  /**
+   * Like {@link #buildHead}, for a group that has just been copied. This host does not know yet
+   * which snapshots and closures the other hosts have stored.
+   */
+  public static @Nullable HeadRecord buildHeadOfCopy(ReplicaState state, HostPolicy policy) {
+    Membership membership = state.getMembership();
+    long wallMillis = state.getMachine().environment().clock().getWallMillis();
+    boolean mayAwaitSnapshot =
+        membership.getInvitations().stream()
+            .filter(
+                view ->
+                    !view.revoked() && wallMillis - CLOCK_MARGIN_MILLIS < view.expiresAtMillis())
+            .map(view -> Bytes.decodeText(view.invitationId()))
+            .anyMatch(
+                id ->
+                    SnapshotRequirement.getMemberInvitation(membership, id).getRequiresSnapshot());
+    return buildHead(
+        state, policy, mayAwaitSnapshot || ClosureConfirmations.hasUnconfirmedClosure(state));
+  }
+
+  /** Returns the value for {@code HeadRecord.owners_hash}. */
+  public static long computeOwnersHash(HostList list, GroupId groupId) {
+    List<ByteString> parts = new ArrayList<>();
+    for (Endpoint owner : list.selectHosts(groupId)) {
+      parts.add(owner.id().bytes());
+      owner.addresses().forEach(address -> parts.add(ByteString.copyFromUtf8(address.uri())));
+    }
+    return Hashes.computeHash("dundb/owners/1", parts.toArray(new ByteString[0]))
+        .asReadOnlyByteBuffer()
+        .getLong();
   }
 
   /** Applies those conditions of {@code Donor} that do not depend on the joiner. */

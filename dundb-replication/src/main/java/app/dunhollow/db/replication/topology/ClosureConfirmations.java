@@ -4,6 +4,7 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.progress.PeerCursors;
+import app.dunhollow.db.replication.progress.ProgressRecords;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -13,7 +14,7 @@ import java.util.TreeSet;
  * invitation, only that device holds the new key, although an unreachable host may have admitted a
  * member that needs it. So a closure counts once every host has stored it and sent its own log.
  */
-final class ClosureConfirmations {
+public final class ClosureConfirmations {
   private final ReplicaState state;
   private final PeerCursors cursors;
   private final NavigableSet<Long> closurePositions = new TreeSet<>();
@@ -22,6 +23,12 @@ final class ClosureConfirmations {
   ClosureConfirmations(ReplicaState state, PeerCursors cursors) {
     this.state = state;
     this.cursors = cursors;
+  }
+
+  /** Returns whether a closure limits the replicated prefix, by the stored cursors. */
+  public static boolean hasUnconfirmedClosure(ReplicaState state) {
+    PeerCursors cursors = new PeerCursors(state, new ProgressRecords(state));
+    return new ClosureConfirmations(state, cursors).computeLimit() < Long.MAX_VALUE;
   }
 
   /** Returns the last position that may count as replicated. */

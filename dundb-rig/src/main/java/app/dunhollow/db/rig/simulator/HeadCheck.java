@@ -62,7 +62,7 @@ final class HeadCheck implements HeadObserver {
     GroupStore store = getReplica(groupId).getStore();
     List<Object> key = List.of(head, requireNonNull(store.get(HostStorage.DIGEST_KEY)));
     if (key.equals(comparedStates.put(groupId, key))
-        || head.getListVersion() != host.getHostList().getVersion()) {
+        || head.getOwnersHash() != HeadBuilder.computeOwnersHash(host.getHostList(), groupId)) {
       return;
     }
     ReplicaState state = new ReplicaState(machine, groupId, getReplica(groupId).copyStore(), null);
@@ -157,11 +157,13 @@ final class HeadCheck implements HeadObserver {
   }
 
   /**
-   * Returns {@code expected} without what commits can add after {@code head} was written: the end
-   * of the log, and the inviter's commits that an invitation's joins had lacked.
+   * Returns {@code expected} without what can change after {@code head} was written: the end of the
+   * log, the version of the host list, and the inviter's commits that an invitation's joins had
+   * lacked.
    */
   private static HeadRecord omitGains(HeadRecord expected, HeadRecord head) {
-    HeadRecord.Builder earlier = expected.toBuilder().setLogEnd(head.getLogEnd());
+    HeadRecord.Builder earlier =
+        expected.toBuilder().setLogEnd(head.getLogEnd()).setListVersion(head.getListVersion());
     int count = Math.min(head.getInvitationsCount(), expected.getInvitationsCount());
     for (int index = 0; index < count; index++) {
       if (!head.getInvitations(index).getServesJoins()) {

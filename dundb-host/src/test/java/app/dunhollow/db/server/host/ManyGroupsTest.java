@@ -1,0 +1,141 @@
+package app.dunhollow.db.server.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The events that affect all groups of a host, and must load none of their engines. */
+class ManyGroupsTest {
+  private final VirtualFleet fleet = new VirtualFleet(3);
+  private final List<VirtualDevice> founders;
+  private final List<VirtualDevice> connected;
+
+  ManyGroupsTest() {
+    fleet.scheduler.advanceTime(5_000);
+    founders = fleet.foundOfflineGroups(HostStorage.MANY_GROUP_COUNT + 20);
+    connected = founders.subList(0, 20);
+    fleet.scheduler.advanceTime(20_000);
+    connected.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(20_000);
+  }
+
+  @Test
+  void reconnectsAfterARestartOfAllHosts() {
+    fleet.hosts.forEach(VirtualHost::kill);
+    fleet.scheduler.advanceTime(3_000);
+
+    fleet.hosts.forEach(VirtualHost::start);
+    founders.subList(20, 40).forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(10_000);
+    writeAndReplicate(founders.subList(0, 40));
+
+    assertThat(countEngineLoads(fleet.hosts)).isZero();
+  }
+
+  @Test
+  void reconnectsAfterARestartWhileAnOwnerStaysDown() {
+    fleet.hosts.forEach(VirtualHost::kill);
+    List<VirtualHost> restarted = fleet.hosts.subList(0, 2);
+
+    restarted.forEach(VirtualHost::start);
+    fleet.scheduler.advanceTime(20_000);
+    writeAndReplicate(connected);
+
+    assertThat(countEngineLoads(restarted)).isZero();
+  }
+
+  @Test
+  void hostThatRestartsAloneServesDevicesAfterTheTimeout() {
+    fleet.hosts.forEach(VirtualHost::kill);
+    connected.forEach(VirtualDevice::stop);
+    fleet.hosts.get(0).start();
+    VirtualDevice device = connected.get(0);
+
+    device.start();
+    fleet.scheduler.advanceTime(StartupGate.UNREACHABLE_TIMEOUT_MILLIS + 5_000);
+
+    assertThat(device.replica.getStatus().connectedPeerCount()).isEqualTo(1);
+  }
+
+  @Test
+  void heldReconnectGetsTheCommitThatItsHostHasMissed() {
+    VirtualDevice founder = connected.get(0);
+    VirtualDevice member = founder.startJoiner().awaitWritable();
+    fleet.scheduler.advanceTime(5_000);
+    member.stop();
+    VirtualHost upstream = fleet.listOwners(founder.groupId).get(0);
+    upstream.kill();
+    fleet.scheduler.advanceTime(10_000);
+    writeAndReplicate(List.of(founder));
+    founder.stop();
+
+    upstream.start();
+    member.start();
+    fleet.hosts.stream()
+        .filter(host -> host != upstream)
+        .forEach(host -> fleet.network.cutLinks(member.transport, host.transport));
+    long exchangeNumber = member.replica.requestExchange();
+    fleet.waitUntil(() -> member.replica.getStatus().isCaughtUpSince(exchangeNumber));
+
+    assertThat(member.texts).isEqualTo(founder.texts);
+  }
+
+  @Test
+  void returnOfAnOwner() {
+    VirtualHost returning = fleet.hosts.get(0);
+    List<VirtualHost> others = fleet.hosts.subList(1, 3);
+    double loadCount = countEngineLoads(others);
+    returning.kill();
+    fleet.scheduler.advanceTime(20_000);
+
+    returning.start();
+    fleet.scheduler.advanceTime(20_000);
+    writeAndReplicate(connected);
+
+    assertThat(countEngineLoads(others)).isEqualTo(loadCount);
+    assertThat(countEngineLoads(List.of(returning))).isZero();
+  }
+
+  @Test
+  void hostListThatKeepsTheOwners() {
+    double loadCount = countEngineLoads(fleet.hosts);
+
+    fleet.signHostList(fleet.hosts);
+    fleet.sendHostList(fleet.operator, fleet.hostList, fleet.hosts.get(0));
+    founders.subList(20, 40).forEach(VirtualDevice::start);
+    writeAndReplicate(connected);
+    fleet.scheduler.advanceTime(20_000);
+    writeAndReplicate(founders.subList(0, 40));
+
+    assertThat(countEngineLoads(fleet.hosts)).isEqualTo(loadCount);
+  }
+
+  @Test
+  void commitsAndJoinsAfterARefill() {
+    connected.forEach(VirtualDevice::stop);
+    fleet.scheduler.advanceTime(5_000);
+    VirtualHost refilled = fleet.hosts.get(0);
+    refilled.restartEmpty();
+    fleet.awaitSettled(founders);
+
+    connected.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(5_000);
+    writeAndReplicate(connected);
+    connected.forEach(founder -> founder.startJoiner().awaitWritable());
+
+    assertThat(countEngineLoads(List.of(refilled))).isZero();
+  }
+
+  private static void writeAndReplicate(List<VirtualDevice> devices) {
+    devices.forEach(device -> device.writeText("write " + device.texts.size()));
+    devices.forEach(VirtualDevice::awaitReplicated);
+  }
+
+  private static double countEngineLoads(List<VirtualHost> hosts) {
+    return hosts.stream()
+        .mapToDouble(host -> host.meters.get("dundb.engine.loads").functionCounter().count())
+        .sum();
+  }
+}
