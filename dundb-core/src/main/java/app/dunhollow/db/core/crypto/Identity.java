@@ -50,8 +50,17 @@ public final class Identity {
     byte[] key = signer.bytes().toByteArray();
     SignatureVerifier verifier = fastVerifier;
     return (verifier != null && verifier.acceptSignature(signer, hash, signature))
-        ? Ed25519.validatePublicKeyPartial(key, 0)
+        ? !mayBeIrregular(key) || Ed25519.validatePublicKeyPartial(key, 0)
         : Ed25519.verify(signature.toByteArray(), 0, key, 0, hash.toByteArray(), 0, hash.size());
+  }
+
+  /**
+   * Returns false for 98% of the keys, which spares them a square root. A point that has a small
+   * order or an unreduced encoding has one of four values in its second byte.
+   */
+  private static boolean mayBeIrregular(byte[] key) {
+    int secondByte = key[1] & 0xFF;
+    return secondByte == 0x00 || secondByte == 0xFF || secondByte == 0xE8 || secondByte == 0x17;
   }
 
   public MachineId getId() {

@@ -52,19 +52,30 @@ class NativeEd25519Test {
     }
   }
 
+  /** These are all eight points of small order, in all of their encodings. */
   @Test
   void keyOfSmallOrderIsRefused() {
     ByteString signature = NEUTRAL_POINT.concat(encodeNumber(BigInteger.ZERO));
+    BigInteger orderEightY =
+        new BigInteger("05fc536d880238b13933c6d305acdfd5f098eff289f4c345b027b2c28f95e826", 16);
     for (BigInteger y :
         List.of(
+            BigInteger.ZERO,
             BigInteger.ONE,
+            orderEightY,
+            FIELD_PRIME.subtract(orderEightY),
             FIELD_PRIME.subtract(BigInteger.ONE),
+            FIELD_PRIME,
             FIELD_PRIME.add(BigInteger.ONE))) {
-      for (int index = 0; index < 8; index++) {
+      boolean acceptedByLibrary = false;
+      for (int index = 0; index < 128; index++) {
+        MachineId signer = new MachineId(encodeNumber(index % 2 == 0 ? y : y.setBit(255)));
         ByteString hash = Bytes.generateRandom(random, Hashes.LENGTH);
+        acceptedByLibrary |= verifier.acceptSignature(signer, hash, signature);
 
-        assertThat(verifyBothWays(new MachineId(encodeNumber(y)), hash, signature)).isFalse();
+        assertThat(verifyBothWays(signer, hash, signature)).isFalse();
       }
+      assertThat(acceptedByLibrary || y.compareTo(FIELD_PRIME) >= 0).isTrue();
     }
   }
 
