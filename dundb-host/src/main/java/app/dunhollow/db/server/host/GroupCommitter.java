@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.error.StorageException;
@@ -16,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupCommitter {
   /**
-   * The minimum time between the starts of two batches. An fsync costs as much CPU time as three
-   * signature checks, however little it writes. A commit on an idle host does not wait.
+   * The minimum time from the start of one batch to that of a batch with an urgent commit, such as
+   * the admission that a joiner awaits. A commit on an idle host does not wait.
    */
-  static final long BATCH_INTERVAL_MILLIS = 4;
+  static final long URGENT_INTERVAL_MILLIS = 2;
+
+  /** The same for all other batches. A batch costs as much CPU time as four signature checks. */
+  static final long BATCH_INTERVAL_MILLIS = 10;
 
   private record PendingCommit(
       HostStorage.Write write, boolean sync, Consumer<@Nullable RuntimeException> callback) {}
@@ -28,7 +32,9 @@ final class GroupCommitter {
   private final Scheduler writer;
   private final Clock clock;
   private Queue<PendingCommit> pendingCommits = new ArrayDeque<>();
-  private boolean batchScheduled;
+  private long lastStartMillis = Long.MIN_VALUE / 2;
+  private long nextStartMillis = Long.MAX_VALUE;
+  private Cancellable timer = () -> {};
 
   /** The timers of {@code writer} block on the disk, so no other task may depend on them. */
   GroupCommitter(HostStorage storage, Scheduler writer, Clock clock) {
@@ -42,33 +48,40 @@ final class GroupCommitter {
    * must not block. With {@code sync}, that follows the fsync.
    */
   synchronized void submitCommit(
-      HostStorage.Write write, boolean sync, Consumer<@Nullable RuntimeException> callback) {
-    if (!batchScheduled) {
-      writer.schedule(0, this::writeBatch);
-      batchScheduled = true;
+      HostStorage.Write write,
+      boolean sync,
+      boolean urgent,
+      Consumer<@Nullable RuntimeException> callback) {
+    long nowMillis = clock.getMonotonicMillis();
+    long dueMillis =
+        Math.max(
+            nowMillis, lastStartMillis + (urgent ? URGENT_INTERVAL_MILLIS : BATCH_INTERVAL_MILLIS));
+    if (dueMillis < nextStartMillis) {
+      Cancellable laterTimer = timer;
+      timer = writer.schedule(dueMillis - nowMillis, this::writeBatch);
+      nextStartMillis = dueMillis;
+      laterTimer.cancel();
     }
     pendingCommits.add(new PendingCommit(write, sync, callback));
   }
 
   private void writeBatch() {
-    long startMillis = clock.getMonotonicMillis();
     Queue<PendingCommit> batch;
     synchronized (this) {
-      batch = pendingCommits;
-      batchScheduled = !batch.isEmpty();
-      if (!batchScheduled) {
+      nextStartMillis = Long.MAX_VALUE;
+      if (pendingCommits.isEmpty()) {
         return;
       }
+      batch = pendingCommits;
       pendingCommits = new ArrayDeque<>();
+      lastStartMillis = clock.getMonotonicMillis();
+      timer = () -> {};
     }
     try {
       completeCommits(batch, tryWrite(batch));
     } catch (Error e) {
       completeCommits(batch, StorageException.forFailure("A batch was not stored: " + e, e));
       throw e;
-    } finally {
-      writer.schedule(
-          startMillis + BATCH_INTERVAL_MILLIS - clock.getMonotonicMillis(), this::writeBatch);
     }
   }
 

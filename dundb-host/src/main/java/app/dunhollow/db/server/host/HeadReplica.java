@@ -263,6 +263,7 @@ final class HeadReplica {
 
   void beginCommit(Consumer<@Nullable RuntimeException> callback) {
     saveCursors();
+    groupStore.setUrgent(sessions.stream().anyMatch(HeadSession::awaitsAdmission));
     if (head == null) {
       getStore().beginCommit(callback);
     } else {

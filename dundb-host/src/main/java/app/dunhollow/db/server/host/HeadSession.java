@@ -149,6 +149,11 @@ final class HeadSession {
     return joinTargetPosition > 0;
   }
 
+  /** Returns whether the answer to the device's join waits for the next commit. */
+  boolean awaitsAdmission() {
+    return join != null;
+  }
+
   /** Returns whether the new entries can wait for this device while others are joining. */
   boolean canHoldFanOut() {
     return opening == null && !isJoining() && !batchOwed && !exchanges.isReplyOwed();

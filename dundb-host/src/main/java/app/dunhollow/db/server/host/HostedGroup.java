@@ -309,6 +309,8 @@ final class HostedGroup implements ReplicaListener {
     engineStreams = new LinkedHashMap<>(2);
     lastUseMillis = clock.getMonotonicMillis();
     owner.recordEngineStart();
+    // Its exchanges can take several commits in a row.
+    store.setUrgent(true);
     store.prefetchRecords(RecordType.BRANCH, RecordType.INDEX);
     store.prefetchRecords(RecordType.MANIFEST, RecordType.LOG);
     scheduleTimer(QUIET_MILLIS);

@@ -37,6 +37,7 @@ final class HostedStore implements GroupStore {
   }
 
   private final List<Prefetch> prefetches = new ArrayList<>(0);
+  private boolean urgent;
 
   /**
    * @param findDigest returns the digest after the next commit, or null if that changes no entry
@@ -74,6 +75,11 @@ final class HostedStore implements GroupStore {
     ByteString endKey =
         records.size() < MAX_PREFETCH_COUNT ? endType.createKey() : records.lastKey();
     prefetches.add(new Prefetch(startType.createKey(), endKey, records));
+  }
+
+  /** Sets whether the following commits are urgent for the {@link GroupCommitter}. */
+  void setUrgent(boolean newUrgent) {
+    urgent = newUrgent;
   }
 
   void discardPrefetches() {
@@ -131,6 +137,7 @@ final class HostedStore implements GroupStore {
     committer.submitCommit(
         new HostStorage.Write(store, prepareChanges(changes)),
         needsSync(changes),
+        urgent,
         failure -> {
           if (failure != null) {
             recordFailure();

@@ -2,7 +2,11 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.id.Bytes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class GroupCommitterTest {
@@ -24,6 +28,34 @@ class GroupCommitterTest {
     devices.forEach(VirtualDevice::awaitReplicated);
 
     assertThat(host.storage.syncCount).isEqualTo(syncCount + 1);
+  }
+
+  @Test
+  void urgentCommitStartsItsBatchEarly() {
+    GroupCommitter committer = new GroupCommitter(host.storage, fleet.scheduler, fleet.scheduler);
+    HostStorage.Write write =
+        new HostStorage.Write(
+            host.storage.getStore(fleet.foundOfflineGroups(1).get(0).groupId),
+            new TreeMap<>(Bytes.ORDER));
+    long startMillis = fleet.scheduler.getMonotonicMillis();
+    List<Long> times = new ArrayList<>();
+    Consumer<Boolean> submit =
+        urgent ->
+            committer.submitCommit(
+                write,
+                /* sync= */ true,
+                urgent,
+                failure -> times.add(fleet.scheduler.getMonotonicMillis() - startMillis));
+
+    submit.accept(false);
+    fleet.waitUntil(() -> times.size() == 1);
+    submit.accept(false);
+    fleet.waitUntil(() -> times.size() == 2);
+    submit.accept(false);
+    submit.accept(true);
+    fleet.scheduler.advanceTime(100);
+
+    assertThat(times).containsExactly(0L, 10L, 12L, 12L);
   }
 
   @Test
