@@ -7,6 +7,14 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} after {@code delayMillis}. The task must be short and must not block. */
   Cancellable schedule(long delayMillis, Runnable task);
 
+  /**
+   * Like {@link #execute}, for a {@code task} that may wait until the caller's own task has ended.
+   * That saves waking another thread.
+   */
+  default void executeAfterTask(Runnable task) {
+    execute(task);
+  }
+
   /** Runs a long computation without occupying the threads of {@link #execute}. */
   void executeInBackground(Runnable task);
 

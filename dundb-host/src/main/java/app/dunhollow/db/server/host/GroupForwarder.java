@@ -77,10 +77,14 @@ final class GroupForwarder implements EntryForwarder {
             .build();
     sentPrefix = prefix;
     SentPrefix sent = new SentPrefix(++appendCount, prefix);
+    Endpoint spareHost = sender.selectSpareHost(otherHosts);
     for (Endpoint host : otherHosts) {
       pendingCount++;
       sender.sendAppend(
-          host, append, stored -> executor.execute(() -> recordReport(host.id(), sent, stored)));
+          host,
+          append,
+          host.equals(spareHost),
+          stored -> executor.execute(() -> recordReport(host.id(), sent, stored)));
     }
     return true;
   }

@@ -65,7 +65,7 @@ final class ReplicationReceiver implements StreamListener {
 
   private synchronized void addReport(Append append, boolean stored) {
     if (batch.getReportsCount() == 0) {
-      scheduler.execute(this::sendBatch);
+      scheduler.executeAfterTask(this::sendBatch);
     }
     AppendReport.Builder report = AppendReport.newBuilder().setNumber(append.getNumber());
     if (stored) {

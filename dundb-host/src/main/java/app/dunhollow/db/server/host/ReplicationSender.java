@@ -17,10 +17,12 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,16 +39,20 @@ final class ReplicationSender implements MeterBinder {
   /** Covers a round trip at 900 ms, and equals the time after which a group counts as blocked. */
   static final long REPORT_TIMEOUT_MILLIS = 2_000;
 
+  /** Most third copies then share a packet with the second copy of another group. */
+  static final long SPARE_DELAY_MILLIS = 50;
+
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
   /** Limits the memory that one slow host takes here and there. */
   private static final int MAX_PENDING_BYTES = 8 << 20;
 
-  private record PendingAppend(Append append, long deadlineMillis, Consumer<Boolean> callback) {}
+  private record PendingAppend(Append append, long sentMillis, Consumer<Boolean> callback) {}
 
   private final Machine machine;
   private final FleetPolicy policy;
   private final Map<MachineId, Link> links = new ConcurrentHashMap<>();
+  private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final LongAdder storedCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
 
@@ -62,12 +68,38 @@ final class ReplicationSender implements MeterBinder {
   }
 
   /**
-   * Calls {@code callback} once, on any thread, with whether {@code host} has stored the prefix.
+   * Returns the one of two other owners whose report is not needed for a majority, or else null.
+   * That is the lower-ranked one, unless the other reports clearly later.
    */
-  void sendAppend(Endpoint host, Append append, Consumer<Boolean> callback) {
-    if (!links.computeIfAbsent(host.id(), id -> new Link(host)).tryAdd(append, callback)) {
-      completeAppend(callback, false);
+  @Nullable Endpoint selectSpareHost(List<Endpoint> otherHosts) {
+    if (otherHosts.size() != 2) {
+      return null;
     }
+    long lagMillis = getDelayMillis(otherHosts.get(0)) - getDelayMillis(otherHosts.get(1));
+    return otherHosts.get(lagMillis > SPARE_DELAY_MILLIS / 2 ? 0 : 1);
+  }
+
+  /**
+   * Calls {@code callback} once, on any thread, with whether {@code host} has stored the prefix. A
+   * {@code spare} append waits for the next batch to that host, at most {@link
+   * #SPARE_DELAY_MILLIS}.
+   */
+  void sendAppend(Endpoint host, Append append, boolean spare, Consumer<Boolean> callback) {
+    if (!links.computeIfAbsent(host.id(), id -> new Link(host)).tryAdd(append, spare, callback)) {
+      completeAppend(callback, false);
+    } else if (spare && !flushScheduled.getAndSet(true)) {
+      machine.environment().scheduler().schedule(SPARE_DELAY_MILLIS, this::flushLinks);
+    }
+  }
+
+  private void flushLinks() {
+    flushScheduled.set(false);
+    links.values().forEach(Link::sendBatch);
+  }
+
+  private long getDelayMillis(Endpoint host) {
+    Link link = links.get(host.id());
+    return link == null ? 0 : link.getDelayMillis();
   }
 
   @Override
@@ -98,6 +130,14 @@ final class ReplicationSender implements MeterBinder {
     private final Map<Long, PendingAppend> pendingAppends = new LinkedHashMap<>();
 
     private AppendBatch.Builder batch = AppendBatch.newBuilder();
+
+    /** One for each append of {@link #batch}. */
+    private final List<Consumer<Boolean>> batchCallbacks = new ArrayList<>();
+
+    /** From the sending of the latest reported append to its report. */
+    private long reportDelayMillis;
+
+    private boolean batchQueued;
     private @Nullable PeerStream stream;
     private long lastNumber;
     private long pendingBytes;
@@ -108,33 +148,54 @@ final class ReplicationSender implements MeterBinder {
       this.host = host;
     }
 
-    synchronized boolean tryAdd(Append unnumbered, Consumer<Boolean> callback) {
+    synchronized boolean tryAdd(Append unnumbered, boolean spare, Consumer<Boolean> callback) {
       if (closed || pendingBytes > MAX_PENDING_BYTES) {
         return false;
       }
-      if (batch.getAppendsCount() == 0) {
+      if (!spare && !batchQueued) {
         // Runs after the queued tasks, among which are the other groups of the same fsync.
-        machine.environment().scheduler().execute(this::sendBatch);
+        machine.environment().scheduler().executeAfterTask(this::sendBatch);
+        batchQueued = true;
       }
       Append append = unnumbered.toBuilder().setNumber(++lastNumber).build();
       batch.addAppends(append);
+      batchCallbacks.add(callback);
       pendingBytes += append.getSerializedSize();
-      pendingAppends.put(
-          lastNumber, new PendingAppend(append, getNowMillis() + REPORT_TIMEOUT_MILLIS, callback));
-      scheduleCheck();
       return true;
     }
 
-    /** The monitor keeps the batches in order. */
-    private synchronized void sendBatch() {
+    /** Returns how long the next report will probably take. */
+    synchronized long getDelayMillis() {
+      long waitedMillis =
+          pendingAppends.isEmpty()
+              ? 0
+              : getNowMillis() - pendingAppends.values().iterator().next().sentMillis();
+      return Math.max(reportDelayMillis, waitedMillis);
+    }
+
+    /** The monitor keeps the batches in order. After the end of the stream, they only fail. */
+    synchronized void sendBatch() {
+      batchQueued = false;
+      if (batchCallbacks.isEmpty()) {
+        return;
+      }
+      AppendBatch appends = batch.build();
+      for (int index = 0; index < appends.getAppendsCount(); index++) {
+        Append append = appends.getAppends(index);
+        pendingAppends.put(
+            append.getNumber(),
+            new PendingAppend(append, getNowMillis(), batchCallbacks.get(index)));
+      }
+      batch = AppendBatch.newBuilder();
+      batchCallbacks.clear();
       if (closed) {
         return;
       }
+      scheduleCheck();
       if (stream == null) {
         stream = machine.network().openStream(host, () -> OPENING_MESSAGE, this);
       }
-      stream.sendMessage(batch.build().toByteString());
-      batch = AppendBatch.newBuilder();
+      stream.sendMessage(appends.toByteString());
     }
 
     private void scheduleCheck() {
@@ -149,7 +210,7 @@ final class ReplicationSender implements MeterBinder {
       checkScheduled = false;
       while (!pendingAppends.isEmpty()) {
         PendingAppend oldest = pendingAppends.values().iterator().next();
-        if (!closed && oldest.deadlineMillis() > getNowMillis()) {
+        if (!closed && oldest.sentMillis() + REPORT_TIMEOUT_MILLIS > getNowMillis()) {
           break;
         }
         handleReport(AppendReport.newBuilder().setNumber(oldest.append().getNumber()).build());
@@ -160,6 +221,7 @@ final class ReplicationSender implements MeterBinder {
     private void handleReport(AppendReport report) {
       PendingAppend pending = pendingAppends.remove(report.getNumber());
       if (pending != null) {
+        reportDelayMillis = getNowMillis() - pending.sentMillis();
         pendingBytes -= pending.append().getSerializedSize();
         completeAppend(
             pending.callback(),
@@ -206,6 +268,7 @@ final class ReplicationSender implements MeterBinder {
       closed = true;
       links.remove(host.id(), this);
       requireNonNull(stream).close();
+      sendBatch();
       failLateAppends();
     }
   }

@@ -46,6 +46,7 @@ final class WorkerPool implements Scheduler, AutoCloseable {
   private final ThreadFactory threadFactory = DaemonThreads.createFactory("dundb-worker");
   private final ThreadPoolScheduler timers;
   private final int maxWorkerCount;
+  private final ThreadLocal<Boolean> onWorker = ThreadLocal.withInitial(() -> false);
   private final Deque<Task> tasks = new ArrayDeque<>();
 
   /** The latest first, because its caches are the warmest. */
@@ -69,6 +70,15 @@ final class WorkerPool implements Scheduler, AutoCloseable {
 
   @Override
   public void execute(Runnable task) {
+    addTask(task, /* needsWorker= */ true);
+  }
+
+  @Override
+  public void executeAfterTask(Runnable task) {
+    addTask(task, /* needsWorker= */ !onWorker.get());
+  }
+
+  private void addTask(Runnable task, boolean needsWorker) {
     long nowNanos = System.nanoTime();
     Thread thread;
     synchronized (this) {
@@ -78,7 +88,10 @@ final class WorkerPool implements Scheduler, AutoCloseable {
       tasks.add(new Task(task, nowNanos));
       windowTaskCount++;
       updateMode(nowNanos);
-      thread = !batching || activeCount == 0 || isOverdue(nowNanos) ? activate(nowNanos) : null;
+      thread =
+          (needsWorker && !batching) || activeCount == 0 || isOverdue(nowNanos)
+              ? activate(nowNanos)
+              : null;
     }
     LockSupport.unpark(thread);
   }
@@ -173,6 +186,7 @@ final class WorkerPool implements Scheduler, AutoCloseable {
     private volatile boolean idle;
 
     void runTasks() {
+      onWorker.set(true);
       for (Runnable task = awaitTask(); task != null; task = awaitTask()) {
         try {
           batchRunner.accept(task);

@@ -50,6 +50,22 @@ class ReplicationStreamTest {
   }
 
   @Test
+  void thirdCopyWaitsForABatchUnlessItsOwnerIsTheFasterOne() {
+    founder.writeText("opens the streams");
+    fleet.scheduler.advanceTime(5_000);
+    long ordinaryMillis = timeReplication();
+    assertThat(owners.get(2).storage.findDigest(founder.groupId))
+        .isNotEqualTo(owners.get(0).storage.findDigest(founder.groupId));
+    fleet.scheduler.advanceTime(5_000);
+
+    owners.get(1).setTaskDelayMillis(200);
+
+    assertThat(timeReplication()).isEqualTo(ordinaryMillis + ReplicationSender.SPARE_DELAY_MILLIS);
+    fleet.scheduler.advanceTime(5_000);
+    assertThat(timeReplication()).isEqualTo(ordinaryMillis);
+  }
+
+  @Test
   void copyCountsOnlyAfterItsFsync() {
     owners.subList(1, 3).forEach(host -> host.setWriterPaused(true));
     founder.writeText("second");
@@ -211,6 +227,13 @@ class ReplicationStreamTest {
     assertThat(sendAppend(source, entry, List.of(entry))).isFalse();
   }
 
+  private long timeReplication() {
+    long startMillis = fleet.scheduler.getMonotonicMillis();
+    founder.writeText("write " + founder.texts.size());
+    founder.awaitReplicated();
+    return fleet.scheduler.getMonotonicMillis() - startMillis;
+  }
+
   private Entry signCommit(Identity author) {
     List<EntryId> tips = readLog().getAncestry().getTips(new ChainId(author.getId(), false));
     ByteString payload = ByteString.copyFromUtf8("payload");
@@ -231,7 +254,7 @@ class ReplicationStreamTest {
     CompletableFuture<Boolean> stored = new CompletableFuture<>();
     new ReplicationSender(
             source.machine, new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL))
-        .sendAppend(owners.get(1).entry.endpoint(), append, stored::complete);
+        .sendAppend(owners.get(1).entry.endpoint(), append, /* spare= */ false, stored::complete);
     fleet.waitUntil(stored::isDone);
     return stored.join();
   }
