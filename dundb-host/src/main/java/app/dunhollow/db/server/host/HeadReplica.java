@@ -40,6 +40,12 @@ import org.jspecify.annotations.Nullable;
  * due after the commit. Confined to the group's executor. See docs/hosts.md.
  */
 final class HeadReplica {
+  /** An admission waits this long for the joiner's first write, to share its append. */
+  static final long ADMISSION_DELAY_MILLIS = 300;
+
+  /** So many admissions stay well within the size of one append. */
+  private static final int MAX_DELAYED_ENTRY_COUNT = 32;
+
   private final Machine machine;
   private final GroupId groupId;
   private final HostedStore groupStore;
@@ -65,10 +71,14 @@ final class HeadReplica {
 
   private long ownersHash;
 
-  /** The end of the log at the latest pass. */
+  /** The entries up to here have been forwarded, or have come from another host. */
   private long passedLogEnd;
 
   private boolean forwardingDue;
+
+  /** When the delayed admissions must be forwarded, or {@link Long#MAX_VALUE}. */
+  private long forwardingMillis = Long.MAX_VALUE;
+
   private boolean snapshotDue;
   private int deviceCount;
 
@@ -179,7 +189,8 @@ final class HeadReplica {
       observer.onJoin(groupId, device, request, offsetMillis, join.messages());
     }
     updateHead(join.head());
-    forwardingDue = true;
+    forwardingMillis = Math.min(forwardingMillis, getNowMillis() + ADMISSION_DELAY_MILLIS);
+    forwardingDue |= join.head().log().getEnd() - passedLogEnd >= MAX_DELAYED_ENTRY_COUNT;
     if (pacer == null) {
       pacer = new FanOutPacer(machine.environment().clock());
     }
@@ -303,13 +314,13 @@ final class HeadReplica {
     return served && !forwarder.hasFailed();
   }
 
-  /** Returns when another pass must send the entries that the latest one has held back. */
-  long getFanOutMillis() {
-    return fanOutMillis;
+  /** Returns when a pass must send what the latest one has held back, or {@link Long#MAX_VALUE}. */
+  long getNextPassMillis() {
+    return Math.min(fanOutMillis, forwardingMillis);
   }
 
   private boolean pollFanOutDeadline(long deadlineMillis) {
-    boolean passed = machine.environment().clock().getMonotonicMillis() >= deadlineMillis;
+    boolean passed = getNowMillis() >= deadlineMillis;
     fanOutMillis = passed ? Long.MAX_VALUE : deadlineMillis;
     return passed;
   }
@@ -324,6 +335,7 @@ final class HeadReplica {
     head = null;
     store = null;
     fanOutMillis = Long.MAX_VALUE;
+    forwardingMillis = Long.MAX_VALUE;
     if (pacer != null && !pacer.hasRecentJoin()) {
       pacer = null;
     }
@@ -331,6 +343,10 @@ final class HeadReplica {
 
   /** Ends every session without closing its stream. Call it directly after {@link #finishPass}. */
   void handOver(BiConsumer<GroupStream, SessionHandover> engine) {
+    if (head != null && forwardingMillis != Long.MAX_VALUE) {
+      forwardingDue = true;
+      forwardEntries(head.log());
+    }
     sessions.stream().filter(each -> each.getStream().isSuspected()).forEach(this::closeSession);
     List<HeadSession> handedOver = List.copyOf(sessions);
     sessions.clear();
@@ -351,19 +367,26 @@ final class HeadReplica {
   }
 
   private void forwardEntries(EntryLog log) {
-    if (sessions.isEmpty() && !forwardingDue) {
+    if (forwardingDue || getNowMillis() >= forwardingMillis) {
+      if (!isFleetInSync()
+          || !forwarder.tryForward(
+              log, passedLogEnd, policy.omitUnreachableHost(listOtherHosts()))) {
+        forwarder.markFailed();
+      }
+      forwardingDue = false;
+      forwardingMillis = Long.MAX_VALUE;
+    }
+    if (forwardingMillis == Long.MAX_VALUE) {
       passedLogEnd = log.getEnd();
-      forwarder.discardReports();
-      return;
     }
+    if (!sessions.isEmpty()) {
+      confirmMajority(log);
+    }
+    forwarder.discardReports();
+  }
+
+  private void confirmMajority(EntryLog log) {
     List<Endpoint> otherHosts = listOtherHosts();
-    if (forwardingDue
-        && !(isFleetInSync()
-            && forwarder.tryForward(log, passedLogEnd, policy.omitUnreachableHost(otherHosts)))) {
-      forwarder.markFailed();
-    }
-    forwardingDue = false;
-    passedLogEnd = log.getEnd();
     long[] positions = new long[otherHosts.size() + 1];
     for (int index = 0; index < otherHosts.size(); index++) {
       positions[index] = forwarder.getStoredPosition(otherHosts.get(index).id(), log);
@@ -373,7 +396,6 @@ final class HeadReplica {
     if (hasPresentOwners()) {
       sessions.forEach(session -> session.recordMajorityPosition(majorityPosition));
     }
-    forwarder.discardReports();
   }
 
   /** Returns whether a device is told which others are connected. */
@@ -461,6 +483,10 @@ final class HeadReplica {
   private void updateHead(GroupHead newHead) {
     head = newHead;
     deviceCount = newHead.record().getWritersCount() + newHead.record().getReadersCount();
+  }
+
+  private long getNowMillis() {
+    return machine.environment().clock().getMonotonicMillis();
   }
 
   private RecordStore getStore() {

@@ -78,7 +78,7 @@ final class HostedGroup implements ReplicaListener {
   private long lastUseMillis;
 
   private long lastSaveMillis;
-  private long scheduledFanOutMillis = Long.MAX_VALUE;
+  private long scheduledPassMillis = Long.MAX_VALUE;
 
   /** Whether an import holds the executor until its flush. Any thread. */
   volatile boolean locked;
@@ -290,17 +290,17 @@ final class HostedGroup implements ReplicaListener {
 
   private boolean finishHeadPass() {
     boolean served = head.finishPass(owner.getHeadObserver());
-    long dueMillis = head.getFanOutMillis();
-    if (dueMillis != Long.MAX_VALUE && dueMillis != scheduledFanOutMillis) {
-      scheduledFanOutMillis = dueMillis;
-      replica.getExecutor().schedule(dueMillis - clock.getMonotonicMillis(), this::releaseFanOut);
+    long dueMillis = head.getNextPassMillis();
+    if (dueMillis < scheduledPassMillis) {
+      scheduledPassMillis = dueMillis;
+      replica.getExecutor().schedule(dueMillis - clock.getMonotonicMillis(), this::runDelayedPass);
     }
     return served;
   }
 
-  private void releaseFanOut() {
-    scheduledFanOutMillis = Long.MAX_VALUE;
-    if (head.getFanOutMillis() != Long.MAX_VALUE) {
+  private void runDelayedPass() {
+    scheduledPassMillis = Long.MAX_VALUE;
+    if (head.getNextPassMillis() != Long.MAX_VALUE) {
       requestPass();
     }
   }
@@ -414,7 +414,7 @@ final class HostedGroup implements ReplicaListener {
     commitHeadIf(
         head.saveCursors(),
         () -> {
-          if (forwarder.isPending() || head.getFanOutMillis() != Long.MAX_VALUE) {
+          if (forwarder.isPending() || head.getNextPassMillis() != Long.MAX_VALUE) {
             requestPass();
           } else if (quiet) {
             head.unloadHead();

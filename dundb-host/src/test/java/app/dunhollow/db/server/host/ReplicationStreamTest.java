@@ -6,6 +6,7 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
@@ -46,6 +47,31 @@ class ReplicationStreamTest {
     fleet.scheduler.advanceTime(5_000);
 
     assertThat(countAppends("stored")).isEqualTo(storedCount + 4);
+    assertThat(countAppends("session")).isEqualTo(failedCount);
+  }
+
+  @Test
+  void admissionSharesTheAppendOfAPromptFirstWrite() {
+    founder.writeText("ends the sync that the founding has left open");
+    fleet.scheduler.advanceTime(20_000);
+    double storedCount = countAppends("stored");
+
+    founder.startJoiner().awaitWritable().writeText("first write");
+    fleet.awaitSettled(List.of(founder));
+    fleet.scheduler.advanceTime(5_000);
+
+    assertThat(countAppends("stored")).isEqualTo(storedCount + 2);
+  }
+
+  @Test
+  void delayedAdmissionIsForwardedWhenTheEngineTakesOver() {
+    VirtualDevice joiner = founder.startJoiner().awaitWritable();
+    joiner.stop();
+    double failedCount = countAppends("session");
+
+    founder.createInvitation(InvitationOptions.DEFAULT);
+    fleet.awaitSettled(List.of(founder));
+
     assertThat(countAppends("session")).isEqualTo(failedCount);
   }
 
