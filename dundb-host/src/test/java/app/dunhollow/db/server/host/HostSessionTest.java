@@ -29,6 +29,7 @@ class HostSessionTest {
 
     assertThat(fleet.scheduler.runUntil(() -> founder.replica.getStatus().replicated(), 200))
         .isTrue();
+    fleet.scheduler.advanceTime(ReplicationSender.SPARE_DELAY_MILLIS);
     assertThat(listHostsWithLoadedGroup()).hasSize(3);
   }
 
@@ -45,6 +46,8 @@ class HostSessionTest {
     assertThat(listHostsWithLoadedGroup()).containsExactly(upstream);
 
     founder.startJoiner().awaitWritable();
+    fleet.scheduler.advanceTime(
+        HeadReplica.ADMISSION_DELAY_MILLIS + ReplicationSender.SPARE_DELAY_MILLIS);
     assertThat(listHostsWithLoadedGroup()).hasSize(3);
   }
 
