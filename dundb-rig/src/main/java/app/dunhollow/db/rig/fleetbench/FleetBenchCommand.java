@@ -120,7 +120,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
   }
 
   private Measurements runPhases(HostProcesses hosts, HostDisks disks, LoadGenerator generator) {
-    long startNanos = machine.computeStartNanos();
+    long startNanos = machine.readStartNanos();
     int seconds = Phase.sumSeconds(phases);
     EventRunner eventRunner = new EventRunner(hosts, generator, startNanos);
     List<CompletableFuture<List<String>>> eventNotes =

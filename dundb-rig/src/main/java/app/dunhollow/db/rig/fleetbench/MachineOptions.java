@@ -3,9 +3,11 @@ package app.dunhollow.db.rig.fleetbench;
 import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.error.InvalidRequestException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -37,7 +39,9 @@ final class MachineOptions {
   @Option(
       names = "--start-at",
       paramLabel = "SECONDS",
-      description = "Unix time of the first phase of a distributed run.")
+      description =
+          "Unix time of the first phase of a distributed run. Without it, each machine reads that"
+              + " time from standard input after its setup.")
   long startEpochSeconds;
 
   @Option(
@@ -64,15 +68,23 @@ final class MachineOptions {
   }
 
   /** Returns the start of the first phase as a value of {@link System#nanoTime}. */
-  long computeStartNanos() {
+  long readStartNanos() {
     if (!isDistributed()) {
       return System.nanoTime();
+    }
+    if (startEpochSeconds == 0) {
+      System.err.println("setup: done; enter the Unix time of the first phase");
+      Scanner input = new Scanner(System.in, StandardCharsets.UTF_8);
+      if (!input.hasNextLong()) {
+        throw new InvalidRequestException("Standard input has no Unix time of the first phase");
+      }
+      startEpochSeconds = input.nextLong();
     }
     long remainingMillis =
         TimeUnit.SECONDS.toMillis(startEpochSeconds) - System.currentTimeMillis();
     if (remainingMillis < 0) {
       throw new InvalidRequestException(
-          "--start-at was " + -remainingMillis + " ms ago, expected a time after the setup");
+          "The start time was " + -remainingMillis + " ms ago, expected a time after the setup");
     }
     return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(remainingMillis);
   }
@@ -108,6 +120,8 @@ final class MachineOptions {
     if (measurementsFile == null) {
       throw new InvalidRequestException("--host-addresses requires --measurements");
     }
-    computeStartNanos();
+    if (startEpochSeconds != 0) {
+      readStartNanos();
+    }
   }
 }
