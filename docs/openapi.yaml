@@ -632,7 +632,7 @@ paths:
             schema:
               type: object
               properties:
-                credential: {type: string, description: "The credential field of client.json. Default: the fleet of this node."}
+                credential: {type: string, description: "An authorization of this group from the fleet's backend, or the credential field of client.json. Default: the fleet of this node."}
       responses:
         '204':
           description: No content

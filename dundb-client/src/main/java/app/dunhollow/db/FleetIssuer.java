@@ -19,9 +19,12 @@ public final class FleetIssuer {
     return Bytes.encodeText(credential.getHostList().toByteString());
   }
 
-  /** Returns text that lets the group {@code groupId}, and no other, store {@code quotaBytes}. */
+  /**
+   * Returns text that lets the group {@code groupId}, and no other, store {@code quotaBytes}. It is
+   * the result of a {@link FleetAuthorizer}, or the argument of {@link Group#changeFleet}.
+   */
   public String authorizeGroup(String groupId, long quotaBytes) {
-    return credential.authorizeGroup(
-        Arguments.parseArgument("groupId", () -> GroupId.parse(groupId)), quotaBytes);
+    GroupId id = Arguments.parseArgument("groupId", () -> GroupId.parse(groupId));
+    return credential.authorizeGroup(id, quotaBytes);
   }
 }

@@ -290,9 +290,10 @@ public interface Group {
   void recoverAdmin(String recoveryKey);
 
   /**
-   * Hosts this group on another fleet from now on. Needs an admin.
+   * Hosts this group on another fleet, or with another quota, from now on. Needs an admin.
    *
-   * @param credential see {@link DeviceBuilder#fleetCredential}; null for the device's own fleet
+   * @param credential the result of {@link FleetIssuer#authorizeGroup} for this group, or a {@link
+   *     DeviceBuilder#fleetCredential}; null for the device's own fleet
    */
   void changeFleet(@Nullable String credential);
 

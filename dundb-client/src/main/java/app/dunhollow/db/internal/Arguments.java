@@ -24,6 +24,12 @@ public final class Arguments {
     return parseArgument("credential", () -> FleetCredential.parse(text.trim()));
   }
 
+  /** Also accepts the authorization of one group. */
+  public static FleetCredential parseGroupCredential(String text) {
+    return parseArgument(
+        "credential", () -> FleetCredential.parseCredentialOrAuthorization(text.trim()));
+  }
+
   public static HostList parseHostList(String text) {
     return parseArgument("hostList", () -> HostList.parse(Bytes.decodeText(text.trim())));
   }

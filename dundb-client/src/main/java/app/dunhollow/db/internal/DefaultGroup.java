@@ -351,7 +351,7 @@ final class DefaultGroup implements Group {
   @Override
   public void changeFleet(@Nullable String credential) {
     FleetCredential fleet =
-        credential == null ? registry.getFleet() : Arguments.parseFleetCredential(credential);
+        credential == null ? registry.getFleet() : Arguments.parseGroupCredential(credential);
     if (fleet == null) {
       throw new InvalidRequestException("credential is null, and this device has no fleet");
     }

@@ -13,5 +13,6 @@ import picocli.CommandLine.Command;
       FleetSubcommand.Replace.class,
       FleetSubcommand.SetZones.class,
       FleetSubcommand.Status.class,
+      FleetAuthorizeCommand.class,
     })
 public final class FleetCommand {}

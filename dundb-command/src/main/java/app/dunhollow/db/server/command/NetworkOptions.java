@@ -2,9 +2,12 @@ package app.dunhollow.db.server.command;
 
 import app.dunhollow.db.Device;
 import app.dunhollow.db.DeviceBuilder;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,8 +20,16 @@ public final class NetworkOptions {
   @Option(
       names = "--fleet",
       paramLabel = "FILE",
-      description = "A fleet's client.json. Groups founded here are hosted on that fleet.")
+      description =
+          "Groups founded here are hosted on this fleet: its secret client.json, or with --fleet-authorizer its fleet.json.")
   private @Nullable Path fleetFile;
+
+  @Option(
+      names = "--fleet-authorizer",
+      paramLabel = "URL",
+      description =
+          "The backend that authorizes each new group. DUNDB_AUTHORIZER_TOKEN is its bearer token.")
+  private @Nullable URI authorizerUrl;
 
   @Option(
       names = "--relay",
@@ -57,6 +68,7 @@ public final class NetworkOptions {
   /** Returns whether the user gave none of these options. */
   public boolean isEmpty() {
     return fleetFile == null
+        && authorizerUrl == null
         && relays.isEmpty()
         && advertisedAddresses.isEmpty()
         && listenAddress == null
@@ -78,7 +90,14 @@ public final class NetworkOptions {
         Device.builder(dataDirectory).lanDiscovery(lanDiscovery).localSharing(!noLocalSharing);
     relays.forEach(builder::relay);
     advertisedAddresses.forEach(builder::advertise);
-    if (fleetFile != null) {
+    if (authorizerUrl != null) {
+      if (fleetFile == null) {
+        throw new InvalidRequestException("--fleet-authorizer requires --fleet with fleet.json");
+      }
+      builder.fleetAuthorizer(
+          Bytes.encodeText(FleetFiles.readHostList(fleetFile).toByteString()),
+          new HttpFleetAuthorizer(authorizerUrl, System.getenv("DUNDB_AUTHORIZER_TOKEN")));
+    } else if (fleetFile != null) {
       builder.fleetCredential(FleetFiles.readCredential(fleetFile).encode());
     }
     if (maxFeatureLevel != null) {

@@ -21,9 +21,12 @@ public final class FleetCredential {
   public static final long DEFAULT_QUOTA_BYTES = 4L << 30;
 
   private record Issuer(Identity key, IssuerCertificate certificate) {
-    String authorizeGroup(GroupId groupId, long quotaBytes) {
+    String authorizeGroup(GroupId groupId, long quotaBytes, HostList hostList) {
       return Bytes.encodeText(
-          Authorizations.authorizeGroup(key, certificate, groupId, quotaBytes).toByteString());
+          Authorizations.authorizeGroup(key, certificate, groupId, quotaBytes).toBuilder()
+              .setHostList(hostList.getRecordedList(groupId).toDocument())
+              .build()
+              .toByteString());
     }
   }
 
@@ -76,6 +79,35 @@ public final class FleetCredential {
     }
   }
 
+  /**
+   * Accepts the result of {@link #encode}, or that of {@link #authorizeGroup}, which then hosts
+   * only its group. Throws {@link IllegalArgumentException}.
+   */
+  public static FleetCredential parseCredentialOrAuthorization(String text) {
+    try {
+      // The field numbers of the two messages have different wire types.
+      if (CredentialDocument.parseFrom(Bytes.decodeText(text)).hasCertificate()) {
+        return parse(text);
+      }
+      GroupAuthorization authorization = GroupAuthorization.parseFrom(Bytes.decodeText(text));
+      if (!authorization.hasHostList()) {
+        throw new IllegalArgumentException(
+            "It has no host list; expected a credential, or an authorization by a backend of this"
+                + " release");
+      }
+      HostList hostList = HostList.fromTrustedDocument(authorization.getHostList());
+      hostList.verify();
+      return forBackend(hostList, groupId -> text);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalArgumentException("Malformed fleet credential or authorization", e);
+    }
+  }
+
+  /** Returns the most that this credential's issuer key grants to one group. */
+  public long getMaxQuotaBytes() {
+    return getIssuer().certificate().getMaxQuotaBytes();
+  }
+
   /** Returns the host list and the secret issuer key as URL-safe text. */
   public String encode() {
     return Bytes.encodeText(
@@ -98,7 +130,7 @@ public final class FleetCredential {
 
   /** Returns URL-safe text that authorizes {@code groupId} and no other group. */
   public String authorizeGroup(GroupId groupId, long quotaBytes) {
-    return getIssuer().authorizeGroup(groupId, quotaBytes);
+    return getIssuer().authorizeGroup(groupId, quotaBytes, hostList);
   }
 
   /** Obtains an authorization; throws {@link IllegalArgumentException} if hosts would refuse it. */
@@ -107,14 +139,16 @@ public final class FleetCredential {
         HostingDocument.newBuilder().setHostList(hostList.getRecordedList(groupId).toDocument());
     try {
       document.setAuthorization(
-          GroupAuthorization.parseFrom(Bytes.decodeText(authorizer.apply(groupId))));
+          GroupAuthorization.parseFrom(Bytes.decodeText(authorizer.apply(groupId).trim()))
+              .toBuilder()
+              .clearHostList());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("Malformed authorization for group " + groupId, e);
     }
     GroupHosting hosting = new GroupHosting(groupId, document.build());
     if (issuer == null && !hosting.isAuthorizedBy(hostList.getOperator())) {
       throw new IllegalArgumentException(
-          "The backend's authorization is not valid for group "
+          "The authorization is not valid for group "
               + groupId
               + " and operator "
               + hostList.getOperator());
@@ -130,7 +164,7 @@ public final class FleetCredential {
   private static FleetCredential forIssuer(HostList hostList, Issuer issuer) {
     long quotaBytes = issuer.certificate().getMaxQuotaBytes();
     return new FleetCredential(
-        hostList, groupId -> issuer.authorizeGroup(groupId, quotaBytes), issuer);
+        hostList, groupId -> issuer.authorizeGroup(groupId, quotaBytes, hostList), issuer);
   }
 
   private Issuer getIssuer() {
