@@ -1,18 +1,23 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.core.files.Directories;
-import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.replication.fleet.FleetCredential;
-import app.dunhollow.db.rig.dataset.Dataset;
+import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.dataset.DatasetSummary;
-import app.dunhollow.db.rig.dataset.DatasetTable;
+import app.dunhollow.db.rig.dataset.EditPattern;
 import app.dunhollow.db.rig.dataset.GeneratedDataset;
-import app.dunhollow.db.rig.dataset.RowDigest;
+import app.dunhollow.db.rig.dataset.OrganizerModel;
+import app.dunhollow.db.rig.dataset.RowOperation;
 import app.dunhollow.db.rig.fleetbench.device.OperationKind;
 import app.dunhollow.db.rig.fleetbench.device.OperationLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,95 +26,126 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * Production devices with SQLite and sockets of their own, whose joins run beside the load and
- * check every row. The emulated links do not apply to them. Thread-safe.
+ * Joins as users meet them, beside the load: an inviter edits an old group and invites, and a
+ * second later a new process joins and checks every row. The emulated links do not apply to these
+ * production devices. Thread-safe.
  */
-final class FullDevices {
-  private static final int GROUP_COUNT = 3;
-  private static final int ROW_COUNT = 500;
+final class FullDevices implements AutoCloseable {
+  /** A new JVM takes about two CPU seconds from the load devices. */
+  static final int JOIN_INTERVAL_SECONDS = 4;
+
+  private static final int GROUP_COUNT = 5;
+  private static final int ROW_COUNT = 1_000;
+  private static final int OPERATIONS_PER_ROW = 10;
+  private static final int LOAD_BATCH_SIZE = 10;
+  private static final int UPDATE_COUNT = 10;
+  private static final Duration INVITATION_AGE = Duration.ofSeconds(1);
   private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(60);
   private static final String WRITE_TABLE = "CREATE TABLE first_writes (id TEXT PRIMARY KEY)";
 
+  /** Its monitor keeps the rows unchanged during a join, and delays the group's next one. */
+  private record SampleGroup(Group group, OrganizerModel model) {}
+
   private final Path directory;
-  private final Dataset dataset;
-  private final String expectedDigest;
   private final Consumer<String> failureHandler;
-  private final List<String> invitations = new ArrayList<>();
+  private final Device inviter;
+  private final List<SampleGroup> groups = new ArrayList<>();
   private final AtomicInteger joinerCount = new AtomicInteger();
 
-  /** Founds the groups; the founder then goes offline. */
+  /** Founds the groups. */
   FullDevices(
       Path directory, FleetCredential credential, long seed, Consumer<String> failureHandler) {
     this.directory = directory;
     this.failureHandler = failureHandler;
-    dataset =
-        new GeneratedDataset(
-            seed,
-            ROW_COUNT,
-            GeneratedDataset.DEFAULT_TABLE_COUNT,
-            GeneratedDataset.DEFAULT_OPERATIONS_PER_ROW);
-    expectedDigest = DatasetSummary.compute(dataset).digest();
-    List<SqlStatement> statements = new ArrayList<>();
-    dataset.forEachCommit(
-        operations ->
-            operations.forEach(
-                operation ->
-                    statements.add(new SqlStatement(operation.getSql(), operation.getParams()))));
-    List<String> schema = new ArrayList<>(dataset.getSchema());
-    schema.add(WRITE_TABLE);
-    try (Device founder =
-        Device.builder(directory.resolve("founder")).fleetCredential(credential.encode()).open()) {
-      while (invitations.size() < GROUP_COUNT) {
-        Group group = founder.createGroup("sample", schema);
-        group.executeBatch(null, statements);
-        invitations.add(group.createInvitation().text());
-        if (!group.awaitReplicated(SETUP_TIMEOUT).replicated()) {
-          failureHandler.accept("A group of the full devices was not replicated");
-        }
-      }
+    inviter =
+        Device.builder(directory.resolve("inviter")).fleetCredential(credential.encode()).open();
+    while (groups.size() < GROUP_COUNT) {
+      groups.add(foundGroup(seed + groups.size()));
     }
   }
 
-  /** Runs the main job on a new device, and records it in {@code operations}, which it locks. */
+  /** Runs the main job once, and records it in {@code operations}, which it locks. */
   void joinGroup(OperationLog operations, long scheduledNanos, int timeoutMillis) {
+    int number = joinerCount.incrementAndGet();
+    SampleGroup sample = groups.get(number % GROUP_COUNT);
+    long startNanos = scheduledNanos + INVITATION_AGE.toNanos();
     OperationLog.Operation join;
     synchronized (operations) {
-      join = operations.startOperation(OperationKind.FULL_JOIN, scheduledNanos, timeoutMillis);
+      join = operations.startOperation(OperationKind.FULL_JOIN, startNanos, timeoutMillis);
     }
-    int number = joinerCount.incrementAndGet();
-    Path dataDirectory = directory.resolve("joiner-" + number);
-    Duration timeout = Duration.ofMillis(timeoutMillis);
-    try (Device joiner = Device.builder(dataDirectory).open()) {
-      Group group = joiner.joinGroup(invitations.get(number % GROUP_COUNT));
-      group.awaitWritable(timeout);
-      group.execute("INSERT INTO first_writes VALUES (?)", "joiner-" + number);
-      long acknowledgedNanos = System.nanoTime();
-      checkRows(group);
-      if (group.awaitReplicated(timeout).replicated()) {
-        synchronized (operations) {
-          join.finish(acknowledgedNanos);
-        }
+    synchronized (sample) {
+      for (int count = 0; count < UPDATE_COUNT; count++) {
+        executeOperations(sample.group, List.of(sample.model.updateRow(EditPattern.RECENT).get()));
       }
-    } catch (DunDbException e) {
-      // A timeout leaves the join unfinished.
-      if (!e.isRetryable()) {
-        failureHandler.accept("A full device failed: " + e);
+      String invitation = sample.group.createInvitation().text();
+      Tasks.sleepUntil(startNanos);
+      String[] result = runJoiner("joiner-" + number, invitation, timeoutMillis).split(" ", -1);
+      if (result.length < 2) {
+        return;
       }
-    } finally {
-      Directories.deleteTree(dataDirectory);
+      if (!result[1].equals(DatasetSummary.summarizeRows(sample.model::forEachLiveRow).digest())) {
+        failureHandler.accept("A full device has wrong rows after its join");
+      }
+      synchronized (operations) {
+        join.finish(Long.parseLong(result[0]));
+      }
     }
   }
 
-  private void checkRows(Group group) {
-    RowDigest digest = new RowDigest();
-    for (DatasetTable table : dataset.getTables()) {
-      group
-          .query(table.getSelectSql())
-          .rows()
-          .forEach(row -> digest.addRow(table.name(), row.getValues()));
+  @Override
+  public void close() {
+    inviter.close();
+  }
+
+  private SampleGroup foundGroup(long seed) {
+    GeneratedDataset dataset =
+        new GeneratedDataset(
+            seed, ROW_COUNT, GeneratedDataset.DEFAULT_TABLE_COUNT, OPERATIONS_PER_ROW);
+    List<String> schema = new ArrayList<>(dataset.getSchema());
+    schema.add(WRITE_TABLE);
+    Group group = inviter.createGroup("sample", schema);
+    dataset.forEachBatch(LOAD_BATCH_SIZE, operations -> executeOperations(group, operations));
+    // An old group has had invitations before.
+    group.createInvitation();
+    if (!group.awaitReplicated(SETUP_TIMEOUT).replicated()) {
+      failureHandler.accept("A group of the full devices was not replicated");
     }
-    if (!digest.toHex().equals(expectedDigest)) {
-      failureHandler.accept("A full device has wrong rows after its join");
+    return new SampleGroup(group, dataset.createFinalModel());
+  }
+
+  private static void executeOperations(Group group, List<RowOperation> operations) {
+    group.executeBatch(
+        null,
+        operations.stream()
+            .map(operation -> new SqlStatement(operation.getSql(), operation.getParams()))
+            .toList());
+  }
+
+  /** Returns the output of a {@link JoinerProcess}. */
+  private String runJoiner(String name, String invitation, int timeoutMillis) {
+    Path dataDirectory = directory.resolve(name);
+    Path log = directory.resolve(name + ".log");
+    try {
+      Process process =
+          new ProcessBuilder(
+                  System.getProperty("java.home") + "/bin/java",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  JoinerProcess.class.getName(),
+                  dataDirectory.toString(),
+                  invitation,
+                  Integer.toString(timeoutMillis))
+              .redirectError(log.toFile())
+              .start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+      if (process.onExit().join().exitValue() != 0) {
+        failureHandler.accept("A full device failed: " + Files.readString(log));
+      }
+      return output;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      Directories.deleteTree(dataDirectory);
     }
   }
 }

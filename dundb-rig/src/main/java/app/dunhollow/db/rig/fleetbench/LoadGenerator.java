@@ -95,7 +95,7 @@ final class LoadGenerator implements AutoCloseable {
       FullDevices devices = fullDevices;
       for (int second = 0;
           devices != null && hasJoins(phase) && second < phase.seconds();
-          second++) {
+          second += FullDevices.JOIN_INTERVAL_SECONDS) {
         long nanos = beginNanos + TimeUnit.SECONDS.toNanos(second);
         Tasks.sleepUntil(nanos);
         pendingJoins.add(
@@ -106,6 +106,7 @@ final class LoadGenerator implements AutoCloseable {
     }
     Tasks.sleepUntil(phaseNanos);
     Tasks.awaitAll(pendingJoins);
+    closeFullDevices();
     return fullJoins.getHistograms();
   }
 
@@ -160,6 +161,15 @@ final class LoadGenerator implements AutoCloseable {
   @Override
   public void close() {
     shards.forEach(DeviceShard::close);
+    closeFullDevices();
+  }
+
+  private void closeFullDevices() {
+    FullDevices devices = fullDevices;
+    fullDevices = null;
+    if (devices != null) {
+      devices.close();
+    }
   }
 
   private static boolean hasJoins(Phase phase) {

@@ -6,7 +6,7 @@ public enum OperationKind {
   JOIN,
   /** The joiner's first write, until it is replicated. */
   FIRST_WRITE,
-  /** A join by a production device with SQLite, until its first write is acknowledged. */
+  /** From the start of a new process until its first write is acknowledged. */
   FULL_JOIN,
   /** Until the device has caught up in all of its groups. */
   RECONNECT,
