@@ -22,11 +22,18 @@ final class DormantRecords {
 
   private DormantRecords() {}
 
-  /** Throws unless each device of this build gets a dormant group, so that a run covers them. */
-  static void awaitRecords(List<EmulatedDevice> devices) {
+  /**
+   * Throws unless each device of this build gets a dormant group, so that a run covers them. A
+   * device that has lost its disk is exempt until it has joined enough of {@code groups} again.
+   */
+  static void awaitRecords(List<EmulatedDevice> devices, List<TestGroup> groups) {
     long endNanos = System.nanoTime() + TIMEOUT.toNanos();
     for (EmulatedDevice device : devices) {
-      while (device.process().getBuild().equals(Build.getCurrent()) && countRecords(device) == 0) {
+      boolean expectsRecord =
+          device.process().getBuild().equals(Build.getCurrent())
+              && groups.stream().filter(group -> group.devices.contains(device)).count()
+                  > OPEN_GROUP_COUNT;
+      while (expectsRecord && countRecords(device) == 0) {
         if (System.nanoTime() > endNanos) {
           throw new IllegalStateException(
               device.getName() + " has no dormant group after " + TIMEOUT.toSeconds() + " s");

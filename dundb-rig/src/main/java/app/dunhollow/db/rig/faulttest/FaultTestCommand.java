@@ -157,7 +157,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     boolean lastRound = false;
     for (int round = 0; !lastRound; round++) {
       if (rarelyUsedGroupCount > DormantRecords.OPEN_GROUP_COUNT) {
-        DormantRecords.awaitRecords(devices);
+        DormantRecords.awaitRecords(devices, workload.getRarelyUsedGroups());
         runDormantPhase(workload, injector, observer);
       }
       workload.startRound(round, writesPerSecond);
