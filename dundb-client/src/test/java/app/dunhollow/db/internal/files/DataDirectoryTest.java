@@ -7,10 +7,13 @@ import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
@@ -25,6 +28,18 @@ class DataDirectoryTest {
           .hasMessageContaining("in use");
     }
     DataDirectory.open(path, "device", 1).close();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void opensAfterAProcessWhoseIdNowBelongsToAnOwnThread() throws IOException {
+    DataDirectory.open(root, "device", 1).close();
+    Path thread = Files.readSymbolicLink(Path.of("/proc/thread-self"));
+    long threadId = Long.parseLong(thread.getFileName().toString());
+    assertThat(threadId).isNotEqualTo(ProcessHandle.current().pid());
+    Files.write(root.resolve("lock"), ByteBuffer.allocate(Long.BYTES).putLong(threadId).array());
+
+    DataDirectory.open(root, "device", 1).close();
   }
 
   @Test

@@ -33,8 +33,8 @@ final class LockOwner {
     long ownId = Long.parseLong(Files.readSymbolicLink(OWN_PROCESS).toString());
     ByteBuffer record = ByteBuffer.allocate(Long.BYTES);
     if (channel.read(record, 0) == Long.BYTES
-        && record.getLong(0) != ownId
-        && hasOpenFile(record.getLong(0), file)) {
+        && hasOpenFile(record.getLong(0), file)
+        && !isOwnThread(record.getLong(0))) {
       return false;
     }
     try {
@@ -44,6 +44,11 @@ final class LockOwner {
       LOG.warn("Cannot record the process id in {}: {}", file, e.toString());
     }
     return true;
+  }
+
+  /** Threads take their ids from the same range, and show the descriptors of their process. */
+  private static boolean isOwnThread(long processId) {
+    return Files.exists(OWN_PROCESS.resolve("task/" + processId));
   }
 
   private static boolean hasOpenFile(long processId, Path file) {
