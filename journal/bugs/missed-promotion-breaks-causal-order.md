@@ -1,4 +1,4 @@
-# A member that missed a promotion shows a commit without its dependency (open)
+# A member that missed a promotion shows a commit without its dependency
 
 - **Found by:** a model that tested the final code independently.
 - **Symptom:** A writer commits offline and is demoted. An observer learns of the demotion and stops. The admin promotes the
@@ -7,5 +7,8 @@
   is reachable (45 s observed). No row was lost.
 - **Cause (read in the code):** The writer's log has its commit before the promotion, so `CommitFilter.acceptsData` refuses
   it, but accepts other authors' later commits in that session. `reviewRefusals` closes the session only afterward.
-- **Fix:** None was attempted.
-- **Test:** `MissedPromotionTest.catchUpKeepsCausalOrderAfterAMissedPromotion`, expected to fail.
+- **Fix:** After it has refused a reader's commit, a session skips all commits until it has read the peer's whole log. It then reconnects, and accepts
+  either all of them or, if no promotion came, the others.
+- **Cost:** One more session per process and refused commit, if the peer has later commits.
+- **Still open:** After a second demotion, the reader has no proof that a writer held its commit, unless that writer's `held_tips` name it.
+- **Test:** `MissedPromotionTest`, in which the open case is expected to fail.

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.CommitsRefused;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -61,6 +62,11 @@ public final class CommitFilter {
   private long refusedBytes;
   private boolean reportOwed;
   private boolean hasSkippedCommit;
+  private boolean hasCaughtUp;
+
+  /** Whether a reader's commit was refused, and the rest of the peer's log may promote it. */
+  private boolean awaitsPromotion;
+
   private @Nullable Manifest invalidSnapshot;
 
   public CommitFilter(
@@ -107,13 +113,15 @@ public final class CommitFilter {
   }
 
   /**
-   * Returns whether to skip a commit, because it may depend on the commits of an invalid snapshot.
-   * A removed author's snapshot blocks nothing.
+   * Returns whether to skip a commit, because it may depend on the commits of an invalid snapshot,
+   * or on refused ones that the rest of the peer's log can make acceptable. A removed author's
+   * snapshot blocks nothing.
    */
   boolean skipsCommit() {
     boolean skips =
-        findSnapshotError() != null
-            && !state.getMembership().isRemoved(requireNonNull(invalidSnapshot).getAuthor());
+        awaitsPromotion
+            || (findSnapshotError() != null
+                && !state.getMembership().isRemoved(requireNonNull(invalidSnapshot).getAuthor()));
     hasSkippedCommit |= skips;
     return skips;
   }
@@ -140,7 +148,13 @@ public final class CommitFilter {
             && ((!membership.acceptsCommit(author, needsAdmin, channel.getForwarder())
                     && !receipts.isAttested(hash))
                 || isRemovedCopy(membership)))) {
-      reportOwed |= firstRefusedHashes.putIfAbsent(author, hash) == null;
+      boolean isFirst = firstRefusedHashes.putIfAbsent(author, hash) == null;
+      reportOwed |= isFirst;
+      awaitsPromotion |=
+          isFirst
+              && !hasCaughtUp
+              && membership.getRole(author) == Role.READER
+              && !receipts.isSettledRefusal(hash);
       loop.markTopologyChangedIf(
           positionsAtRefusal.putIfAbsent(author, getLastCommitPosition(author)) == null);
       Set<ByteString> tips = refusedTips.computeIfAbsent(author, unused -> new HashSet<>());
@@ -200,7 +214,12 @@ public final class CommitFilter {
    * reports the refusals once the peer's log has been read up to {@code peerPosition}.
    */
   void reviewRefusals(boolean caughtUp, long peerPosition) {
-    if (!hasRefused()) {
+    hasCaughtUp |= caughtUp;
+    if (awaitsPromotion && caughtUp) {
+      awaitsPromotion = false;
+      firstRefusedHashes.values().forEach(receipts::settleRefusal);
+    }
+    if (!hasRefused() && !hasSkippedCommit) {
       return;
     }
     Membership membership = state.getMembership();

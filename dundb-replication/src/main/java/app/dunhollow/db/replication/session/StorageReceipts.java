@@ -43,6 +43,7 @@ public final class StorageReceipts implements SyncComponent {
   private final ReplicaState state;
   private final SyncSessionTable sessions;
   private final AncestryProofs proofs;
+  private final Set<ByteString> settledRefusals = new HashSet<>(0);
 
   /** Oldest first. */
   private final Map<ReceiptRequest, RequestState> requests = new LinkedHashMap<>(0);
@@ -55,6 +56,15 @@ public final class StorageReceipts implements SyncComponent {
 
   AncestryProofs getProofs() {
     return proofs;
+  }
+
+  /** Records that a peer's whole log has left the commit {@code hash} refused. */
+  void settleRefusal(ByteString hash) {
+    settledRefusals.add(hash);
+  }
+
+  boolean isSettledRefusal(ByteString hash) {
+    return settledRefusals.contains(hash);
   }
 
   /** Returns whether a present writer has signed that it holds the item with {@code hash}. */

@@ -16,16 +16,21 @@ class MissedPromotionTest {
 
   @Test
   void catchUpKeepsCausalOrder() {
-    assertCausalOrder(false);
+    assertCausalOrder(false, false);
   }
 
   @Test
-  @ExpectedToFail("CommitFilter accepts other authors' commits that depend on a refused commit")
   void catchUpKeepsCausalOrderAfterAMissedPromotion() {
-    assertCausalOrder(true);
+    assertCausalOrder(true, false);
   }
 
-  private void assertCausalOrder(boolean changesRole) {
+  @Test
+  @ExpectedToFail("A reader cannot prove that the founder held its commit")
+  void catchUpKeepsCausalOrderAfterASecondDemotion() {
+    assertCausalOrder(true, true);
+  }
+
+  private void assertCausalOrder(boolean changesRole, boolean demotesAgain) {
     group.network.isolateMachine(writer.transport);
     writer.writeRow("question");
     if (changesRole) {
@@ -39,6 +44,9 @@ class MissedPromotionTest {
     group.healAfterQuietPeriod();
     assertThat(founder.disk.getRows()).as("rows of the founder").contains("question");
     founder.writeRow("answer");
+    if (demotesAgain) {
+      founder.changeRole(writer, Role.READER);
+    }
     group.waitUntilQuiet();
     founder.powerOff();
 
