@@ -96,6 +96,19 @@ class MemoryCloneTest extends TwoDeviceFixture {
     assertThat(clones.get(1).query(SELECT_POINTS)).isEqualTo("[[1002]]");
   }
 
+  @Test
+  void incrementsOfACopyWhoseClockHasSteppedCountWithoutACorrection() {
+    addPoints(clones.get(0), 1);
+    clock.wallMillis += 60_000;
+    addPoints(clones.get(1), 1);
+    clock.wallMillis += 60_000;
+    addPoints(clones.get(2), 1);
+
+    clones.forEach(clone -> TestSnapshot.build(clone, 100_000).installInto(second));
+
+    assertThat(second.query(SELECT_POINTS)).isEqualTo("[[1003]]");
+  }
+
   private void addPoints(TestDevice clone, int amount) {
     clock.wallMillis += 1000;
     clone.execute("UPDATE scores SET points = points + " + amount);

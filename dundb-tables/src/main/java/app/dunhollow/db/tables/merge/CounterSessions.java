@@ -31,6 +31,15 @@ public final class CounterSessions {
   /** Turns the id of a session into that of its corrections, and keeps the author's half. */
   private static final long CORRECTION_MASK = 0x5555_5555L;
 
+  /**
+   * The wall clock steps further than this when a VM snapshot is resumed, which ends the session.
+   */
+  private static final long MAX_CLOCK_STEP_MILLIS = 10_000;
+
+  /** A phone's clocks step at each wake-up, and each session would enlarge its counters. */
+  private static final boolean DETECTS_RESUMPTION =
+      !"Dalvik".equals(System.getProperty("java.vm.name"));
+
   private record Slot(
       ByteString tableId, ByteString key, Version anchor, String columnId, long sessionId) {}
 
@@ -41,6 +50,7 @@ public final class CounterSessions {
   private final Set<Long> sessionIds = new HashSet<>();
   private final Map<Slot, Deficit> deficits = new LinkedHashMap<>();
   private @Nullable Long sessionId;
+  private long clockOffsetMillis;
   private Runnable deficitListener = () -> {};
 
   /** The timestamp and the salt of each commit whose increments this process has counted. */
@@ -72,8 +82,13 @@ public final class CounterSessions {
    * disk gets another. The clock separates clones that share the state of the random generator.
    */
   public long assignSessionId(Version version) {
+    Clock clock = environment.clock();
+    long offsetMillis = clock.getWallMillis() - clock.getMonotonicMillis();
+    if (DETECTS_RESUMPTION && Math.abs(offsetMillis - clockOffsetMillis) > MAX_CLOCK_STEP_MILLIS) {
+      endSession();
+    }
+    clockOffsetMillis = offsetMillis;
     if (sessionId == null) {
-      Clock clock = environment.clock();
       sessionId =
           Increments.createSessionId(
               version.author(), environment.random().nextLong() + clock.getWallMillis());
