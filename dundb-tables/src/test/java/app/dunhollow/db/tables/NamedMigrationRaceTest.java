@@ -21,6 +21,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The races that give a wrong answer with a hand-written migration, each with a named one. */
 class NamedMigrationRaceTest extends TwoDeviceFixture {
+  private static final String TO_MINUTES =
+      "ALTER TABLE t ADD minutes; UPDATE t SET minutes = hours * 60";
   private static final String REBUILD =
       "CREATE TABLE copy (id INTEGER PRIMARY KEY, %s); INSERT INTO copy SELECT id, %s FROM t;"
           + " DROP TABLE t; ALTER TABLE copy RENAME TO t";
@@ -176,19 +178,65 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
     assertMigratedRows("SELECT total FROM t", "[[6]]");
   }
 
-  @Test
-  @ExpectedToFail("The edit of the input is not overwritten, only its result")
-  void lateEditThatLosesToAnEditOfItsResultIsListed() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lateEditThatLosesToAnEditOfItsResultIsListed(boolean authorMigrates, boolean usesSnapshot) {
     executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, hours); INSERT INTO t VALUES (1, 1)");
     second.execute("UPDATE t SET hours = 2");
     clock.wallMillis += 60_000;
-    first.migrate("2", "ALTER TABLE t ADD minutes; UPDATE t SET minutes = hours * 60");
+    if (authorMigrates) {
+      second.migrate("2", TO_MINUTES);
+    }
+    first.migrate("2", TO_MINUTES);
     first.execute("UPDATE t SET minutes = 30");
 
+    if (usesSnapshot) {
+      TestSnapshot.build(first, 100).installInto(second);
+    }
     exchangeAndMigrate();
 
     assertSyncedRows("SELECT minutes FROM t", "[[30]]");
+    assertThat(second.database.listConflicts())
+        .extracting(conflict -> conflict.kind() + " " + conflict.lostValues())
+        .containsExactly("OVERWRITTEN {hours=2}");
+    assertThat(listConflicts(first)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("The snapshot does not say that the edit preceded the input's arrival")
+  void lateEditIsListedFromASnapshotThatHasIt() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, hours); INSERT INTO t VALUES (1, 1)");
+    second.execute("UPDATE t SET hours = 2");
+    clock.wallMillis += 60_000;
+    first.migrate("2", TO_MINUTES);
+    first.execute("UPDATE t SET minutes = 30");
+    first.receiveFrom(second);
+    first.migrateLateRows();
+
+    TestSnapshot.build(first, 100).installInto(second);
+
     assertThat(listConflicts(second)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void editOfAResultListsNoInputThatItHasSeen(boolean authorMigrates, boolean usesSnapshot) {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, hours); INSERT INTO t VALUES (1, 1)");
+    second.execute("UPDATE t SET hours = 2");
+    first.receiveFrom(second);
+    clock.wallMillis += 60_000;
+    if (authorMigrates) {
+      second.migrate("2", TO_MINUTES);
+    }
+    first.migrate("2", TO_MINUTES);
+    first.execute("UPDATE t SET minutes = 30");
+
+    if (usesSnapshot) {
+      TestSnapshot.build(first, 100).installInto(second);
+    }
+    exchangeAndMigrate();
+
+    assertThat(listConflicts(second)).isEmpty();
   }
 
   @ParameterizedTest

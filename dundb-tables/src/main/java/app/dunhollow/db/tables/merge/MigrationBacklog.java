@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.RowRule;
@@ -17,10 +18,12 @@ import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -268,6 +271,72 @@ public final class MigrationBacklog {
         writer.writeValue(increments.value());
       }
       addProperty(name, writer.takeBytes());
+    }
+
+    /**
+     * Returns, by stored id, the inputs that this device has written to {@code before}, and whose
+     * result an edit in {@code change} has replaced without having seen them.
+     */
+    Map<String, @Nullable Object> findUnseenInputs(
+        RowState before,
+        RowState change,
+        RowState after,
+        Causality causality,
+        OwnAuthors ownAuthors) {
+      Map<String, @Nullable Object> values = new HashMap<>(0);
+      if (!before.isVisible() || !after.base().version().equals(before.base().version())) {
+        return values;
+      }
+      rules.forEach(
+          (markColumnId, rule) -> {
+            if (rule.kind() != ParsedStatement.Kind.UPDATE) {
+              return;
+            }
+            for (String outputId : rule.outputIds().values()) {
+              Cell edit = change.cells().get(outputId);
+              Cell result = before.cells().get(outputId);
+              if (edit == null
+                  || MigrationStage.isResult(edit.version())
+                  || MigrationStage.getStage(edit.version()) < rule.stage()
+                  || !edit.equals(after.cells().get(outputId))
+                  || (result != null && !MigrationStage.isResult(result.version()))) {
+                continue;
+              }
+              RuleInputs inputs = new RuleInputs(rule, markColumnId, table, after);
+              Version basis = inputs.getBasis();
+              if (ownAuthors.test(basis.author())
+                  && edit.version().isAfter(basis)
+                  && (inputs.isPending()
+                      || isUnseenRun(
+                          result, change.cells().get(markColumnId), inputs, causality))) {
+                for (String inputId : rule.inputIds().values()) {
+                  Optional.ofNullable(before.cells().get(inputId))
+                      .filter(cell -> cell.version().equals(basis))
+                      .ifPresent(cell -> values.put(inputId, cell.value()));
+                }
+              }
+            }
+          });
+      return values;
+    }
+
+    /** A commit names the run that it overwrites, and a snapshot has the mark of its latest one. */
+    private static boolean isUnseenRun(
+        @Nullable Cell result,
+        @Nullable Cell incomingMark,
+        RuleInputs inputs,
+        Causality causality) {
+      if (causality instanceof RowUpdate update) {
+        return result != null
+            && !update
+                .overwritten()
+                .contains(MigrationStage.computeRunFingerprint(result.version()));
+      }
+      Cell mark = inputs.getMark();
+      return causality instanceof SnapshotCausality
+          && mark != null
+          && incomingMark != null
+          && mark.version().salt() != incomingMark.version().salt();
     }
 
     /** Of two concurrent totals, the merge can keep the one from the older inputs. */

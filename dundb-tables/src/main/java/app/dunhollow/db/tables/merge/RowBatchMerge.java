@@ -149,6 +149,10 @@ final class RowBatchMerge {
     Map<String, @Nullable Object> ownValues = new LinkedHashMap<>(losses.getOwnValues());
     ownValues.putAll(
         unconverted.findRevertedUpdates(definition, before, after, ownValues.keySet()));
+    if (migrations != null) {
+      ownValues.putAll(
+          migrations.findUnseenInputs(before, row.state(), after, causality, isOwnAuthor));
+    }
     if (!ownValues.isEmpty() && before.base().kind() != Base.Kind.NONE) {
       recordConflict(definition, row.withState(after), ownValues);
     }

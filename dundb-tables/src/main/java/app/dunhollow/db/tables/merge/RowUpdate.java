@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.merge;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.row.Version;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The change of one row in a commit.
  *
  * @param overwritten fingerprints of the versions that the author saw and replaced
- * @param amounts what the commit adds to each counter, by column id
+ * @param amounts by column id, what the commit adds to a counter, or the sum of the increments that
+ *     its author saw in a column that it assigns
  */
 public record RowUpdate(
     ByteString tableId,
@@ -51,6 +53,10 @@ public record RowUpdate(
       Cell cell = held.findVisibleCell(column);
       if (cell != null) {
         overwritten.add(cell.version().computeFingerprint());
+        // The author of an input may hold another device's run of that result.
+        if (base.kind() == Base.Kind.NONE) {
+          overwritten.add(MigrationStage.computeRunFingerprint(cell.version()));
+        }
       }
     }
     if (base.kind() != Base.Kind.INSERT && base.kind() != Base.Kind.DELETE) {
