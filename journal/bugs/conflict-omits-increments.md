@@ -5,6 +5,5 @@
 - **Cause:** An update stores its value minus the row's increments, and the conflict had that stored number.
 - **Fix:** The conflict has the value that the device showed before the loss, also after a DROP TABLE.
 - **Test:** `ConflictValueTest.assignedValueOfACounterIncludesItsIncrements`.
-- **Cost:** The value includes increments that arrived after the update. A restored device that gets its lost update
-  back from a peer no longer holds the increments, and still lists the stored number.
-  That bug is open, with a marked test in the same class. A fix needs the written value in the commit.
+- **Cost:** The value includes increments that arrived after the update. For a restored device, which no longer holds them,
+  the commit states their sum, and the device that seals the lost value adds it.

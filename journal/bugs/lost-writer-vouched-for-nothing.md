@@ -9,8 +9,8 @@
 - **Test:** `StatusClaimTest#writeThatAPresentWriterBuiltOnIsDeliveredByAReader`,
   `StorageReceiptTest#readersDeliverTheCommitsThatALostWritersUpdateFollows`
 - **Cost:** In a group with a reader and no reachable host, a commit has 20 more bytes for each author that wrote since the previous one, and is
-  then signed before its fsync. A refused reader reads its whole log. Commits of c2f66d6c, and those from before the group had a reader, name no tips,
-  so the bug is open for them (`StorageReceiptTest#firstReaderDeliversTheCommitThatAnEarlierUpdateFollows`).
+  then signed before its fsync. A refused reader reads its whole log. Without a reader, a commit names only the authors of the rows that it updates (`RemovedAuthorTest`), so 20 bytes if it updates one
+  whose author has written since. The bug is open for the commits of earlier releases that name no tips.
 - **Alternatives:** Stored receipts arrive after the writer's commit, and only over a direct session. Tips in every group would add up to 780
   bytes to each commit of 40 busy writers without hosts, whose heals are already late. A first version searched only the log after the refused
   commit, and failed with two readers in a row.

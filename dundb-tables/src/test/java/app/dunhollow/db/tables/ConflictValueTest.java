@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conflict contains the values that its author wrote, as a query showed them. */
 class ConflictValueTest extends TwoDeviceFixture {
@@ -116,7 +115,6 @@ class ConflictValueTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The delete has removed the increments before the update returns")
   void restoredDeviceGetsTheAssignedValueOfACounter(@TempDir Path directory) throws IOException {
     createStock();
     try (TestDevice backup =

@@ -337,6 +337,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   }
 
   private Supplier<LocalCommit> appendEntries(LocalTransaction.Output output) {
+    replica.recordUpdatedAuthors(transaction.getUpdatedAuthors());
     // An idempotency record contains the commit's id, and so needs the signature before the fsync.
     if (!output.needsAdmin() && idempotencyKey == null && output.precedingPayloads().isEmpty()) {
       return replica.stageCommit(output.payload());

@@ -33,6 +33,7 @@ import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -283,6 +284,11 @@ public final class Replica {
     createPermissions().checkCommit(false);
     loop.loadEngine().loop.recordLocalWrite();
     return loop.loadEngine().getState().getUnsignedCommits().stageCommit(payload);
+  }
+
+  /** Call before a commit that updates rows which {@code authors} have inserted. */
+  public void recordUpdatedAuthors(Set<MachineId> authors) {
+    loop.loadEngine().getState().getHeldTips().addUpdatedAuthors(authors);
   }
 
   /** Appends a control record. It is not durable until the next flush. */

@@ -1,11 +1,16 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -19,6 +24,10 @@ public final class HeldTips {
   /** The prefix of the log that own commits have covered since the load. */
   private long namedPosition;
 
+  /** Like {@link #namedPosition}, for the commits of one author. */
+  private final Map<MachineId, Long> namedPositions = new HashMap<>(0);
+
+  private final Set<MachineId> updatedAuthors = new HashSet<>(0);
   private long membershipVersion = -1;
   private boolean hasReader;
 
@@ -31,16 +40,33 @@ public final class HeldTips {
     this.getHostedPosition = getHostedPosition;
   }
 
-  /** Returns the tips that no own commit has named, and that no host is known to store. */
+  /** Makes the next commit name the tips of {@code authors}, whose rows it updates. */
+  public void addUpdatedAuthors(Set<MachineId> authors) {
+    updatedAuthors.addAll(authors);
+  }
+
+  /**
+   * Returns the tips that no own commit has named, and that no host is known to store. While the
+   * group has no reader, these are only those without which an update would show nothing.
+   */
   List<EntryId> listTips() {
-    if (!hasReader()) {
+    if (!hasReader() && updatedAuthors.isEmpty()) {
       return List.of();
     }
-
     Ancestry ancestry = state.getAncestry();
     List<EntryId> tips =
         ancestry.getTipsAfter(Math.max(namedPosition, getHostedPosition.getAsLong()));
     tips.removeIf(tip -> tip.chain().control() || tip.chain().author().equals(state.getSelf()));
+    if (!hasReader()) {
+      tips.removeIf(
+          tip ->
+              !updatedAuthors.contains(tip.chain().author())
+                  || ancestry.findPosition(tip)
+                      <= namedPositions.getOrDefault(tip.chain().author(), 0L));
+    }
+    if (tips.isEmpty()) {
+      updatedAuthors.clear();
+    }
     if (tips.size() <= Entry.MAX_HELD_TIP_COUNT) {
       return tips;
     }
@@ -52,9 +78,12 @@ public final class HeldTips {
   /** Like {@link #listTips}, for a commit that the caller appends. */
   List<EntryId> takeTips() {
     List<EntryId> tips = listTips();
-    if (!tips.isEmpty()) {
+    if (!hasReader()) {
+      tips.forEach(tip -> namedPositions.put(tip.chain().author(), state.getLog().getEnd()));
+    } else if (!tips.isEmpty()) {
       namedPosition = state.getLog().getEnd();
     }
+    updatedAuthors.clear();
     return tips;
   }
 

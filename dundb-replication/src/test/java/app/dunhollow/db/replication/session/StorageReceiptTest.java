@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.membership.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,14 +181,24 @@ class StorageReceiptTest {
   }
 
   @Test
-  @ExpectedToFail("HeldTips names no tips while the group has no reader")
   void firstReaderDeliversTheCommitThatAnEarlierUpdateFollows() {
+    assertFirstReaderDeliversUpdate(/* namesAuthor= */ true);
+  }
+
+  @Test
+  @ExpectedToFail("Such a commit names no tips")
+  void firstReaderDeliversTheCommitThatAnUpdateOfAnEarlierReleaseFollows() {
+    assertFirstReaderDeliversUpdate(/* namesAuthor= */ false);
+  }
+
+  private static void assertFirstReaderDeliversUpdate(boolean namesAuthor) {
     TestGroup group = new TestGroup(0, 50);
     TestMachine author = group.addMember();
     TestMachine writer = group.addMember(group.founder, Role.ADMIN);
     group.separateFromFounderAndHosts(List.of(author, writer));
     author.writeRow("insert");
     group.waitUntilQuiet();
+    writer.replica.recordUpdatedAuthors(namesAuthor ? Set.of(author.identity.getId()) : Set.of());
     writer.writeRow("update");
     group.founder.powerOff();
     group.addMember(writer, Role.READER);

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
@@ -382,6 +383,11 @@ public final class LocalTransaction {
     payloads.addAll(migration.finishPayloads());
     ByteString last = payloads.remove(payloads.size() - 1);
     return new Output(last, CommitPayload.needsAdmin(groupName, schemaChanges), payloads);
+  }
+
+  /** Returns the other authors of the inserts whose rows this transaction has updated. */
+  public Set<MachineId> getUpdatedAuthors() {
+    return pendingChanges.getUpdatedAuthors();
   }
 
   /** Returns whether a new definition calls a function that feature level 1 lacks. */

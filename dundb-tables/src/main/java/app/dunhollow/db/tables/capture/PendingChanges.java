@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
@@ -18,6 +19,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +46,8 @@ final class PendingChanges {
           });
 
   /** The events of each statement. */
+  private final Set<MachineId> updatedAuthors = new HashSet<>(0);
+
   private List<List<RowEvent>> statements = new ArrayList<>();
 
   private final List<RowEvent> stagedEvents = new ArrayList<>();
@@ -211,11 +215,19 @@ final class PendingChanges {
                       backlog.findObserver(requireNonNull(table.getTable()).getId());
                   for (PendingRow row : rows) {
                     updates.accept(row.saveChange(table, versions, version, writer, observer));
+                    MachineId author = row.getInsertAuthor();
+                    if (author != null && !author.equals(versions.getAuthor())) {
+                      updatedAuthors.add(author);
+                    }
                   }
                 }));
   }
 
   /** Removes the events, and returns their net effects by table id and key. */
+  Set<MachineId> getUpdatedAuthors() {
+    return updatedAuthors;
+  }
+
   /**
    * Returns the changes of a named migration's DELETE at {@code stage}, in place of {@link
    * #saveChanges}. Its statement must have been rolled back, so that the rows have their values.

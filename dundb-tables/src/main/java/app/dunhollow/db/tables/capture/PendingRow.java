@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.migration.RuleGuard;
@@ -67,6 +68,7 @@ final class PendingRow {
   private @Nullable PendingRow movedFrom;
 
   private boolean isInserted;
+  private @Nullable MachineId insertAuthor;
 
   PendingRow(RowEvent firstEvent) {
     table = firstEvent.table();
@@ -217,6 +219,15 @@ final class PendingRow {
           cells);
     }
     table.getAliases().addAliasCells(cells);
+    if (kind == Base.Kind.NONE) {
+      insertAuthor = held.base().version().author();
+      // Whoever seals such a value as lost may have discarded the increments.
+      for (String column : cells.keySet()) {
+        if (!amounts.containsKey(column) && Increments.findSum(held, column) != null) {
+          amounts.put(column, -(Long) requireNonNull(Increments.subtractSum(held, column, 0L)));
+        }
+      }
+    }
     RowState change = new RowState(base, cells);
     RowState merged = held.merge(change);
     writer.writeMetadata(key, rowNumber, merged, initialChecksum);
@@ -227,6 +238,11 @@ final class PendingRow {
     row = Collections.emptyList();
     return RowUpdate.forChange(table.getId(), key, held, change)
         .withAmounts(new HashMap<>(amounts));
+  }
+
+  /** After {@link #saveChange}, returns the author of the insert that it has updated, or null. */
+  @Nullable MachineId getInsertAuthor() {
+    return insertAuthor;
   }
 
   /** Returns this delete or foreign key action in a form that {@link RetainedRow} can revert. */

@@ -180,12 +180,15 @@ public final class PayloadEncoder {
       }
     }
     Map<String, Cell> cells = row.change().cells();
-    Cell increments = row.amounts().isEmpty() ? null : cells.get(Increments.COLUMN_ID);
-    if (increments != null) {
+    if (!row.amounts().isEmpty() && !cells.isEmpty()) {
       BinaryWriter amounts = new BinaryWriter();
       amounts.writeValues(row.amounts());
       cells = new LinkedHashMap<>(cells);
-      cells.put(Increments.AMOUNTS_COLUMN_ID, new Cell(increments.version(), amounts.takeBytes()));
+      cells.put(
+          Increments.AMOUNTS_COLUMN_ID,
+          new Cell(
+              cells.getOrDefault(Increments.COLUMN_ID, cells.values().iterator().next()).version(),
+              amounts.takeBytes()));
     }
     writer.writeNumber(cells.size());
     cells.forEach(

@@ -156,7 +156,7 @@ final class RowLosses {
       equal.add(version);
       return;
     }
-    losses.addCell(columnId, version, cell.value());
+    losses.addCell(columnId, version, addSeenSum(columnId, cell));
     if (isOwn) {
       ownValues.put(columnId, cell.value());
       if (cell.equals(before.cells().get(columnId))
@@ -164,6 +164,20 @@ final class RowLosses {
         ownAssignedCounts.put(columnId, Increments.addSum(before, columnId, cell.value()));
       }
     }
+  }
+
+  /** Returns what the author of an incoming assignment wrote to a column with increments. */
+  private @Nullable Object addSeenSum(String columnId, Cell cell) {
+    return causality instanceof RowUpdate update
+            && cell.equals(incoming.cells().get(columnId))
+            && cell.value() instanceof Long assigned
+            && update.amounts().get(columnId) instanceof Long sum
+            && Increments.listTotals(incoming.cells().get(Increments.COLUMN_ID)).stream()
+                .noneMatch(total -> total.columnId().equals(columnId))
+        ? (Object) (assigned + sum)
+        : cell.equals(before.cells().get(columnId))
+            ? Increments.addSum(before, columnId, cell.value())
+            : cell.value();
   }
 
   private void findStoredIncrements() {
