@@ -14,6 +14,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Fetching objects](object-transfer.md)
 - [The one-flight join, and hedging without a delay estimate](one-flight-join.md)
 - [A join on a phone's budget](phone-budget.md)
+- [An atomic snapshot merge: compare in slices, merge the difference in one commit](snapshot-atomicity.md)
 - [Conflicts in a snapshot merge](snapshot-conflicts.md)
 - [Snapshot encoding: typed columns and a shared vocabulary](snapshot-encoding.md)
 - [Snapshot installation: chunk by chunk, with stored progress](snapshot-installation.md)

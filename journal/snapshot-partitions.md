@@ -81,6 +81,19 @@ Rows no longer arrive in key order, so each insert goes to a random page of the 
 0.8-1.1 s at 100,000 rows, and 7.8-9.0 s instead of 6.5-7.4 s at 500,000. SQLite's inserts are 40% of that, commits 30% and decoding 16%. A warm
 joiner still keeps up with 20 Mbit/s. Creating the app's indexes after the last chunk would remove more than this loss, but not overlap the download.
 
+Much of that loss was lookups: without key order, each tombstone was searched among the live and the deleted rows, and each append was counted. A joiner now keeps a Bloom filter of the
+keys that it has installed, and inserts a segment without any lookup if all of its keys are new. It also reuses the decoder's checksums, and packs keys by table lookup. Thread CPU time in ms for
+the chunks of 20,000 rows, in alternating runs on a saturated machine:
+
+| Chunks | New JVM with C1 only, 5 runs: median (range) | Warm, 3 runs |
+| --- | --- | --- |
+| In key order, as in 42a1f311 | 613 (563-792) | 268-275 |
+| Reusable | 594 (523-622) | 261-298 |
+| **Reusable, with these changes** | **488 (431-544)** | **239-265** |
+
+On reserved cores, the last two took 452 and 366 ms (medians of 7). The changes were not timed one by one; in the profile of a new JVM, the lookups had 6%, the second checksum 4% and packing keys 3%.
+What remained of that profile was flat: decoding 29%, SQLite's inserts with their binding 18%, commits 10% and the metadata 8%. From about 500,000 rows on the filter is too full to help.
+
 A large snapshot that reuses chunks is no longer followed by a comparison of table digests, which reads every row on every device. The hourly one remains.
 
 ## When to build

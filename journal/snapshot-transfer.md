@@ -18,17 +18,13 @@ snapshot as new. The protocol is in [the replication format](../docs/format-repl
 | How does a member find the differing chunks? | It encodes its own rows for each chunk whose digest they match, and downloads the others. | Merging a partial snapshot: the log would hold an item that this member can neither verify nor forward. |
 | Log or snapshot? | The sender compares the bytes of the commits that the peer lacks with those of the whole snapshot. | Comparing with the differing chunks, which only the receiver knows. So a backlog just below the snapshot's size still travels as commits. |
 
-## A merge in slices is not atomic
+## A merge in slices was not atomic
 
-Verifying and merging a snapshot of 600,000 rows held the group's thread for 11 to 25 s. Both now run in slices of 100 ms, or 10 ms after a local
-write, and each slice commits. A query between two slices can see part of the snapshot. [The guarantees](../docs/guarantees.md) say so.
-A snapshot that merges within one slice stays atomic. So does a single large commit, which still blocks writes.
+Verifying and merging a snapshot of 600,000 rows held the group's thread for 11 to 25 s. Commit d338c317 ran both in slices, each with its own commit, so a query
+could see part of the snapshot. [One commit now merges the differing rows](snapshot-atomicity.md).
 
-The alternative was to merge into a copy of the file and swap it in. That needs twice the disk, and a replay of the local writes on the copy.
-
-**The slices caused one bug.** A sender that cannot build a snapshot falls back to commits which hold deleted values. It also cannot build one in the middle
-of a merge, so a local write between two slices sent those commits to a later member. The sender now waits for the merge; `ReusableSnapshotTest` has the case.
-The simulator missed it, because no virtual time passes inside a task, so its merges take one slice. The other callers of `canBuildSnapshot` only postpone their work.
+**The slices caused a second bug.** A sender that cannot build a snapshot falls back to commits which hold deleted values. It also could not build one in the middle
+of a merge, so a local write between two slices sent those commits to a later member. The simulator missed it, because no virtual time passes inside a task, so its merges took one slice.
 
 ## Measurements
 
@@ -50,24 +46,44 @@ bin/dundb rig bench join --batch 1 --warmup-joins 5 --settle-s 4 --rows 100000 -
 | 20,000, `mobile`, recent; the inviter stops after 2 s | 8 | 1.56 / 1.80 (2.13) | 53 / 93 | 240 |
 | 20,000, `worst`, recent | 5 | 4.50 / **4.73** (4.54) | 64 / 71 | 300 |
 
-Each upload above 1 MB, and the bold join in its row, belongs to the first invitation, seconds after the benchmark's bulk load. The hosts' snapshot was probably
-still behind; that was not traced. The CPU time is the whole process's, with the 10 commits; at 100,000 rows a build alone takes 130 to 190 ms.
+Each upload above 1 MB, and the bold join in its row, belongs to the first invitation, seconds after the benchmark's bulk load. See
+[its trace](#the-first-invitation-after-a-bulk-load). The CPU time is the whole process's, with the 10 commits; at 100,000 rows a build alone takes 130 to 190 ms.
 
 | Case, one run each | Result |
 | --- | --- |
 | A member returns after 40,000 commits over 5,000 rows | 125 KB in 0.6 s; a joiner gets 128 KB |
+| The same after 300,000 commits, with shorter rows | 88 KB in 1.2 s; a joiner gets 89 KB |
 | A member of a 30 MB group lacks one commit that its peer has only in a snapshot | 48 KB in 4.8 s, nearly all of it CPU time |
-| 462 local writes during a catch-up of 1,000,000 rows, with no idle core | p50 52 ms, p99 164 ms (goal 50), max 208 ms |
+| 462 local writes during a catch-up of 1,000,000 rows in slices that commit, with no idle core | p50 52 ms, p99 164 ms (goal 50), max 208 ms |
 
 At 350da6ba, 1,102 new simulator seeds with `TINY_CHUNKS` (from 39200000) found no wrong row and one late heal: seed 39201200 took 13.9 s of a limit of 12.8.
 It fails alike without `TINY_CHUNKS`, and passes without `BLOCKED_UDP`. The goal was 20,000 seeds.
 
+## The first invitation after a bulk load
+
+A trace of the builds at 100,000 rows, in seconds from the last commit of the load:
+
+| Time | Event |
+| --- | --- |
+| -7 | The last build under load starts. 2.4 MB of commits follow it, which is just below the limit for a busy group. |
+| 2 | The group is quiet, and a host asks the founder for a routine snapshot. |
+| 4.6 | It is built. 204 of its 553 chunks are new, about 2.3 MB, and the uplink has 5 Mbit/s. |
+| 6.5 | The benchmark invites. That snapshot has 3 new chunks. |
+| 9.2 | The host has both. The benchmark counts 1.65 MB for the invitation. |
+
+So the bytes are the load's last rows, which the hosts need once as chunks, and not the invitation's. That join took under 3 s of a budget of 4.1, because the host sends the stored chunks first.
+With `--settle-s 10`, six invitations including the first uploaded 73 KB at the median and 102 KB at most. The schedule is unchanged. More frequent builds under load would shorten this upload,
+but each one rewrites the older chunks that the load's deletes and edits have touched: here 204 new chunks for a growth of 88.
+
+Of the inviter's CPU time in those six (p50 0.5 s under a profiler, 0.38 s in three without), 42% was the JIT compiler, 29% the survey and 4% the encoding. The survey spends three quarters in its five to seven JNI calls per row and SQLite.
+Fetching batches with `group_concat` does not help: in a probe, SQLite alone then needs 0.3 to 0.65 µs per row.
+
+## A joiner's disk after 200,000 deletes
+
+Directly after the join, the data directory has 27.2 MB: the file 12.2 (tombstones 9.3, the stored snapshot 2.9), the write-ahead log 12.9, and the two native libraries 2.1. The log is emptied 10 s later.
+Emptying it before the gate opens would add a checkpoint to every join, and still leave 14.3 MB against a goal of 13.2. That goal needs 6 bytes less per tombstone, whose salt takes 5 and whose tag 1.
+
 ## Next
 
-1. Give the simulator a feature that ends slices at random.
-2. A member encodes, verifies and merges the chunks that equal its rows. Skipping the last two would make catch-up proportional to the difference.
-3. Cache each table's survey sums in memory, so that a second invitation reads only the changed tables.
-4. A joiner pulls from one donor at a time. A classroom needs it to request different objects from several; the request already names objects.
-5. Find why the first invitation after a bulk load uploads up to half of the group.
-6. A write that arrives early in a slice of 100 ms waits for its end. Ending a slice when a write is queued would lower the p99.
-7. A joiner's write-ahead log is as large as its file until it is emptied, 10 s after the merge.
+1. A member encodes, verifies and compares the chunks that equal its rows. Skipping the last two would make catch-up proportional to the difference.
+2. Cache each table's survey sums in memory, so that a second invitation reads only the changed tables.
