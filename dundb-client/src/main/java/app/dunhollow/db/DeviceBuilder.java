@@ -20,7 +20,10 @@ public final class DeviceBuilder {
     options = new DeviceOptions(dataDirectory);
   }
 
-  /** Adds a relay through which other members can reach this device. */
+  /**
+   * Adds a relay through which other members can reach this device. Of more than two, it uses two
+   * that its key selects.
+   */
   public DeviceBuilder relay(String address) {
     options.relays.add(Arguments.parseAddress(address));
     return this;

@@ -13,6 +13,7 @@ import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.path.DialPolicy;
 import app.dunhollow.db.transport.relay.RelayDialer;
 import app.dunhollow.db.transport.relay.RelayRegistrations;
+import app.dunhollow.db.transport.relay.RelaySelection;
 import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.BufferBudget;
@@ -44,7 +45,7 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
 
   SocketNetwork(SocketTransport.Builder options, TransportThreads threads, DialPolicy policy) {
     advertisedAddresses = List.copyOf(options.advertisedAddresses);
-    relays = List.copyOf(options.relays);
+    relays = RelaySelection.selectRelays(options.relays, options.identity.getId());
     dialer =
         new SocketDialer(
             threads.getEventLoops(),

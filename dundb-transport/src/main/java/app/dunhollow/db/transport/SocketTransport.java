@@ -221,7 +221,10 @@ public final class SocketTransport implements AutoCloseable {
       return this;
     }
 
-    /** Registers at the relay at {@code address}, and publishes it. Repeatable. */
+    /**
+     * Registers at the relay at {@code address}, and publishes it. Of more than two, the key
+     * selects two.
+     */
     public Builder relay(Address address) {
       ServerLocation.parse(address);
       relays.add(address.toRelayed());

@@ -93,6 +93,12 @@ public final class LinuxDatagramSocket implements NativeDatagramSocket {
     }
   }
 
+  /** Wraps the bound {@code socket}; for a caller that needs Linux in any case. */
+  public static NativeDatagramSocket wrapSocket(DatagramChannel socket) throws IOException {
+    Native.register(Platform.C_LIBRARY_NAME);
+    return new LinuxDatagramSocket(socket);
+  }
+
   /**
    * Makes all later UDP sockets use this class, if the platform, the kernel and the JVM allow it.
    */

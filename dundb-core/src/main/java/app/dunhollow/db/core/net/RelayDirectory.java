@@ -17,6 +17,14 @@ public interface RelayDirectory {
   Cancellable addListing(Address relay, ByteString secret);
 
   /**
+   * Keeps this machine registered at {@code relay}, which gets {@code authorization} if it belongs
+   * to the fleet of the operator whose id starts those bytes.
+   */
+  default Cancellable addAuthorization(Address relay, ByteString authorization) {
+    return () -> {};
+  }
+
+  /**
    * Asks {@code relay}, until it answers, for the machines that are listed under {@code secret}.
    * Successive calls rotate through them if there are more than {@link #MAX_RESULT_COUNT}.
    *

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** The registered machines by the tokens of their listings. Not thread-safe. */
 final class ListingIndex {
@@ -62,10 +63,12 @@ final class ListingIndex {
   }
 
   /** Returns at most {@code maxCount} machines, and makes the next call start with the others. */
-  List<LookupResult.Machine> findMachines(long token, int maxCount) {
+  List<LookupResult.Machine> findMachines(
+      long token, int maxCount, Predicate<PacketChannel> filter) {
     Map<PacketChannel, LookupResult.Machine> machines =
         machinesByToken.getOrDefault(token, Map.of());
-    List<PacketChannel> channels = machines.keySet().stream().limit(maxCount).toList();
+    List<PacketChannel> channels =
+        machines.keySet().stream().filter(filter).limit(maxCount).toList();
     return channels.stream().map(machines::get).toList();
   }
 }

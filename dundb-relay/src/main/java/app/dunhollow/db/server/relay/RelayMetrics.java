@@ -2,6 +2,7 @@ package app.dunhollow.db.server.relay;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.runtime.Clock;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -16,17 +17,28 @@ final class RelayMetrics {
   enum Refusal {
     INVALID_REQUEST,
     INVALID_PROOF,
-    TARGET_NOT_REGISTERED
+    TARGET_NOT_REGISTERED,
+    UNAUTHORIZED,
+    RATE_LIMITED,
+    OVERLOADED
   }
 
   private final Counter forwardedBytes;
   private final Map<Refusal, Counter> refusals = new EnumMap<>(Refusal.class);
 
-  RelayMetrics(MeterRegistry registry, RoutingTable routes) {
-    Gauge.builder("dundb.relay.registrations", routes::getRegistrationCount)
+  RelayMetrics(MeterRegistry registry, RoutingTable routes, Clock clock) {
+    Gauge.builder(
+            "dundb.relay.registrations",
+            () -> routes.countRegistrations(registration -> true, clock.getMonotonicMillis()))
         .description("Registered machines")
         .register(registry);
-    Gauge.builder("dundb.relay.streams", routes::getDialerCount)
+    Gauge.builder(
+            "dundb.relay.unauthorized.registrations",
+            () ->
+                routes.countRegistrations(Registration::isUnauthorized, clock.getMonotonicMillis()))
+        .description("Registered machines that have shown no authorization of this relay's fleet")
+        .register(registry);
+    Gauge.builder("dundb.relay.streams", () -> routes.countDialers(clock.getMonotonicMillis()))
         .description("Dialers whose packets are being forwarded")
         .register(registry);
     FunctionCounter.builder("dundb.relay.dials", routes, RoutingTable::getDialCount)

@@ -1,62 +1,89 @@
 package app.dunhollow.db.server.relay;
 
-import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.runtime.Clock;
-import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Requests;
-import app.dunhollow.db.transport.relay.RegistrationProofs;
 import app.dunhollow.db.transport.relay.RelayPackets;
-import app.dunhollow.db.transport.wire.LookupResult;
-import app.dunhollow.db.transport.wire.Register;
-import app.dunhollow.db.transport.wire.Request;
-import app.dunhollow.db.transport.wire.Response;
-import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.io.IOException;
-import java.net.ProtocolException;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Registers machines and forwards packets. It does no I/O of its own. Thread-safe. */
+/**
+ * Classifies a relay's packets, and forwards them in a fair order. It does no I/O of its own.
+ * Thread-safe.
+ */
 final class RelayRouter implements PacketListener {
-  /** One machine in a {@link LookupResult}, with the header of that message. */
-  private static final int BYTES_PER_RESULT = 48;
+  /** Sources without a registration have this many shares, by their hash codes. */
+  private static final int ANONYMOUS_SHARE_COUNT = 64;
 
+  /** The cost of a request, which may need signature checks, in sends. */
+  private static final int REQUEST_COST = 8;
+
+  private static final FairQueue.Action SEND = PacketChannel::sendPackets;
+
+  private final Clock clock;
   private final RoutingTable routes;
-  private final Tickets tickets;
   private final RelayMetrics metrics;
+  private final Registrar registrar;
+  private final FairQueue.Action answer = this::answerPackets;
 
-  RelayRouter(Clock clock, Random random, MeterRegistry registry) {
-    routes = new RoutingTable(clock, random);
-    tickets = new Tickets(random);
-    metrics = new RelayMetrics(registry, routes);
+  @SuppressWarnings("ThreadLocalUsage") // A process has one relay, apart from tests.
+  private final ThreadLocal<FairQueue> queues;
+
+  /** {@code getTurnExecutor} returns that of the calling thread's {@link FairQueue}. */
+  RelayRouter(
+      Clock clock,
+      Random random,
+      MeterRegistry registry,
+      @Nullable RelayAuthorizer authorizer,
+      Supplier<Executor> getTurnExecutor) {
+    this.clock = clock;
+    routes = new RoutingTable(random);
+    metrics = new RelayMetrics(registry, routes, clock);
+    registrar = new Registrar(routes, random, metrics, authorizer);
+    Runnable onDiscard = () -> metrics.countRefusal(RelayMetrics.Refusal.OVERLOADED);
+    queues = ThreadLocal.withInitial(() -> new FairQueue(getTurnExecutor.get(), clock, onDiscard));
   }
 
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
+    long nowMillis = clock.getMonotonicMillis();
+    Registration registration = routes.refreshRegistration(channel, nowMillis);
     if (RelayPackets.isForwarded(packet)) {
-      forwardPacket(channel, packet);
-    } else if (RelayPackets.isKeepalive(packet)) {
-      sendRegistrationState(channel, Response.newBuilder());
-    } else if (Requests.isRequest(packet)) {
-      try {
-        Request request = Requests.parseRequest(packet);
-        // A request without a kind only checks the version.
-        if (request.hasRegister() || request.hasInitiation()) {
-          registerChannel(channel, packet, request);
-        } else if (request.hasLookup()) {
-          answerLookup(channel, request.getLookup(), packet.length);
-        } else if (request.getUnregister().equals(tickets.getNextTicket(channel))) {
-          routes.removeChannel(channel);
-          channel.close();
-        }
-      } catch (IOException e) {
-        refuseAndClose(
-            channel, packet, RelayMetrics.Refusal.INVALID_REQUEST, Failures.describeFailure(e));
+      List<RoutingTable.Hop> hops =
+          registration == null
+              ? routes.routeToRegistrations(channel, packet, nowMillis)
+              : routes.routeToDialer(registration, packet, nowMillis);
+      for (int index = 0; index < hops.size(); index++) {
+        forwardPacket(channel, hops.get(index), packet.clone(), nowMillis);
       }
+      if (!hops.isEmpty() || registration != null) {
+        return;
+      }
+    } else if (!RelayPackets.isKeepalive(packet) && !Requests.isRequest(packet)) {
+      return;
+    }
+    if (channel.isReliable()) {
+      // A connection's packets and its close must stay in order, and the loop reads each in turn.
+      answerPackets(channel, List.of(packet));
+    } else {
+      Object share =
+          registration == null
+              ? Math.floorMod(channel.hashCode(), ANONYMOUS_SHARE_COUNT)
+              : registration.route.toKey();
+      queues
+          .get()
+          .addPacket(
+              share,
+              answer,
+              channel,
+              packet,
+              Requests.isRequest(packet) ? REQUEST_COST : 1,
+              nowMillis);
     }
   }
 
@@ -65,95 +92,37 @@ final class RelayRouter implements PacketListener {
     routes.removeChannel(channel);
   }
 
-  private void forwardPacket(PacketChannel source, byte[] packet) {
-    List<RoutingTable.Hop> hops = routes.routePacket(source, packet);
-    if (!hops.isEmpty()) {
-      metrics.countForwardedBytes(packet.length);
-      for (RoutingTable.Hop hop : hops) {
-        if (hop.destination().isReliable() || packet.length <= RelayPackets.MAX_DATAGRAM_BYTES) {
-          byte[] forwarded = packet.clone();
-          RelayPackets.writeHeader(forwarded, hop.returnRoute(), source.isReliable());
-          hop.destination().markAuthenticated();
-          hop.destination().sendPacket(forwarded);
-        }
-      }
-    } else if (!routes.refreshRegistration(source)) {
-      metrics.countRefusal(RelayMetrics.Refusal.TARGET_NOT_REGISTERED);
-      Requests.refuseRequest(source, packet, "The machine is not registered");
-    }
-  }
-
-  private void registerChannel(PacketChannel channel, byte[] packet, Request request)
-      throws ProtocolException {
-    Register proof = request.getRegister();
-    if (!request.hasRegister()) {
-      throw new ProtocolException("This address belongs to a relay, not to a device or host");
-    }
-    if (packet.length > PacketChannel.MAX_DATAGRAM_BYTES
-        || proof.getMachineId().size() != MachineId.LENGTH) {
-      throw new ProtocolException("Malformed registration of " + packet.length + " bytes");
-    }
-    ByteString route =
-        RelayPackets.createRoute(
-            new MachineId(proof.getMachineId()), proof.getRelayAddress(), proof.getInstance());
-    // A NAT may have passed a registered address on to another machine.
-    if (!routes.hasRegistration(channel, route)) {
-      if (proof.getSignature().isEmpty() || !tickets.redeemTicket(channel, proof.getTicket())) {
-        sendRetryTicket(channel);
-        return;
-      }
-      if (!RegistrationProofs.verifyProof(proof)) {
-        refuseAndClose(
-            channel,
-            packet,
-            RelayMetrics.Refusal.INVALID_PROOF,
-            "The registration proof is invalid");
-        return;
-      }
-      routes.addRegistration(channel, route);
-      tickets.storeNextTicket(channel);
-      channel.markAuthenticated();
-    } else if (!proof.getTicket().equals(tickets.getNextTicket(channel))) {
-      // Without the ticket, the packet may be a replay or have a forged source address.
-      sendRegistrationState(channel, Response.newBuilder());
+  private void forwardPacket(
+      PacketChannel source, RoutingTable.Hop hop, byte[] packet, long nowMillis) {
+    PacketChannel destination = hop.destination();
+    if (!destination.isReliable() && packet.length > RelayPackets.MAX_DATAGRAM_BYTES) {
       return;
     }
-    routes.replaceListings(channel, proof);
-    sendRegistrationState(
-        channel, Response.newBuilder().setListingRevision(proof.getListingRevision()));
-  }
-
-  private void answerLookup(PacketChannel channel, long token, int requestBytes) {
-    int maxCount =
-        Math.min(
-            RelayDirectory.MAX_RESULT_COUNT,
-            RoutingTable.AMPLIFICATION_FACTOR * requestBytes / BYTES_PER_RESULT);
-    LookupResult.Builder result =
-        LookupResult.newBuilder().addAllMachines(routes.findMachines(token, maxCount));
-    channel.sendPacket(Response.newBuilder().setLookupResult(result).build().toByteArray());
-  }
-
-  private void sendRegistrationState(PacketChannel channel, Response.Builder response) {
-    if (routes.refreshRegistration(channel)) {
-      channel.sendPacket(
-          response.setRegistered(tickets.getNextTicket(channel)).build().toByteArray());
+    if (!hop.registration().tryCharge(packet.length, nowMillis)) {
+      metrics.countRefusal(RelayMetrics.Refusal.RATE_LIMITED);
+      return;
+    }
+    metrics.countForwardedBytes(packet.length);
+    hop.returnRoute().writeHeader(packet, source.isReliable());
+    destination.markAuthenticated();
+    if (source.isReliable() && destination.isReliable()) {
+      // Such a session expects no loss, and TCP holds back its sender.
+      destination.sendPacket(packet);
     } else {
-      sendRetryTicket(channel);
+      queues
+          .get()
+          .addPacket(hop.registration().getShare(), SEND, destination, packet, 1, nowMillis);
     }
   }
 
-  private void sendRetryTicket(PacketChannel channel) {
-    channel.sendPacket(
-        Response.newBuilder()
-            .setRetryTicket(tickets.getChannelTicket(channel))
-            .build()
-            .toByteArray());
-  }
-
-  private void refuseAndClose(
-      PacketChannel channel, byte[] packet, RelayMetrics.Refusal refusal, String reason) {
-    metrics.countRefusal(refusal);
-    Requests.refuseRequest(channel, packet, reason);
-    channel.close();
+  private void answerPackets(PacketChannel channel, List<byte[]> packets) {
+    for (byte[] packet : packets) {
+      if (RelayPackets.isForwarded(packet)) {
+        metrics.countRefusal(RelayMetrics.Refusal.TARGET_NOT_REGISTERED);
+        Requests.refuseRequest(channel, packet, "The machine is not registered");
+      } else {
+        registrar.handlePacket(channel, packet, clock.getMonotonicMillis());
+      }
+    }
   }
 }

@@ -1,8 +1,11 @@
 package app.dunhollow.db.server.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.transport.TransportThreads;
+import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.socket.BufferBudget;
 import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
@@ -11,6 +14,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.security.SecureRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Forwards encrypted packets to machines that cannot accept them directly. It stores nothing, opens
@@ -30,7 +34,12 @@ public final class RelayServer implements AutoCloseable {
             builder.listenAddress,
             threads.getEventLoops(),
             new SocketServer.Options(SocketLimit.forThisProcess(() -> false), null, budget, true),
-            new RelayRouter(Clock.SYSTEM, new SecureRandom(), builder.meterRegistry));
+            new RelayRouter(
+                Clock.SYSTEM,
+                new SecureRandom(),
+                builder.meterRegistry,
+                builder.authorizer,
+                () -> requireNonNull(EventLoop.findCurrent())::executeInBackground));
     Gauge.builder("dundb.relay.buffered.bytes", budget::getTotalBytes)
         .description("Memory of the packets that wait for TCP connections")
         .register(builder.meterRegistry);
@@ -62,10 +71,17 @@ public final class RelayServer implements AutoCloseable {
     private final Address listenAddress;
     private MeterRegistry meterRegistry = new SimpleMeterRegistry();
 
+    private @Nullable RelayAuthorizer authorizer;
     private long bufferLimitBytes = Runtime.getRuntime().maxMemory() / 4;
 
     private Builder(Address listenAddress) {
       this.listenAddress = listenAddress;
+    }
+
+    /** By default, the relay serves every machine alike. */
+    public Builder authorizer(RelayAuthorizer newAuthorizer) {
+      authorizer = newAuthorizer;
+      return this;
     }
 
     public Builder meterRegistry(MeterRegistry registry) {

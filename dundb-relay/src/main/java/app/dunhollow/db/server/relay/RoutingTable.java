@@ -1,10 +1,7 @@
 package app.dunhollow.db.server.relay;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
-import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.relay.RelayPackets;
 import app.dunhollow.db.transport.wire.LookupResult;
@@ -13,22 +10,22 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The channels that a relay forwards to, by route. Thread-safe.
+ * The channels that a relay forwards to, by route. Forwarding and keepalives take no shared lock;
+ * the monitor of this object orders the additions of registrations. Thread-safe.
  *
  * <p>Machines that run from copies of one disk share a key. Their registrations coexist, and each
  * receives every dial, because evicting one would make it register again and evict the other.
- *
- * <p>A dialer sees instances XORed with a secret of its IP address. By returning one, it proves
- * that the address is not forged. Until then it gets three times its own bytes, whatever a machine
- * sends.
  */
 final class RoutingTable {
   static final int MAX_REGISTRATIONS_PER_KEY = 8;
@@ -36,202 +33,172 @@ final class RoutingTable {
   /** For registrations and dialers each, so that forged dials cannot displace registrations. */
   private static final int MAX_ENTRY_COUNT = 500_000;
 
-  static final int AMPLIFICATION_FACTOR = 3;
+  /** A full table is swept once in 20 s. */
+  private static final long SWEEP_INTERVAL_MILLIS = 20;
 
-  /** Where a packet goes, and the route by which that destination can answer. */
-  record Hop(PacketChannel destination, ByteString returnRoute) {}
+  /**
+   * Where a packet goes, and the route by which that destination can answer.
+   *
+   * @param registration the source or the destination
+   */
+  record Hop(PacketChannel destination, Route returnRoute, Registration registration) {}
 
-  private static final class Entry {
-    final PacketChannel channel;
-    final ByteString route;
-    long lastHeardMillis;
-
-    // Of a dialer.
-    int instanceMask;
-    long allowanceBytes;
-    boolean validated;
-
-    Entry(PacketChannel channel, ByteString route) {
-      this.channel = channel;
-      this.route = route;
-    }
-  }
-
-  private final Clock clock;
   private final Random random;
   private final ByteString secret;
+  private final Map<Route, Dialer> dialersByRoute = new ConcurrentHashMap<>();
 
-  // In the order of their last packets.
-  private final Map<PacketChannel, Entry> registrations = new LinkedHashMap<>(16, 0.75f, true);
-  private final Map<PacketChannel, Entry> dialers = new LinkedHashMap<>(16, 0.75f, true);
+  /** The lists are immutable. */
+  private final Map<Route, List<Registration>> registrationsByKey = new ConcurrentHashMap<>();
 
-  private final Map<ByteString, Entry> dialersByRoute = new HashMap<>();
-  private final Map<ByteString, List<Entry>> registrationsByKey = new HashMap<>();
+  private final ChannelTable<Registration> registrations =
+      new ChannelTable<>(MAX_ENTRY_COUNT, this::removeIndexes);
+  private final ChannelTable<Dialer> dialers =
+      new ChannelTable<>(MAX_ENTRY_COUNT, dialer -> dialersByRoute.remove(dialer.route));
 
+  /** Guarded by itself. */
   private final ListingIndex listings = new ListingIndex(MAX_ENTRY_COUNT);
-  private long dialCount;
 
-  RoutingTable(Clock clock, Random random) {
-    this.clock = clock;
+  private final LongAdder dialCount = new LongAdder();
+  private final AtomicLong sweepMillis = new AtomicLong(Long.MIN_VALUE);
+
+  RoutingTable(Random random) {
     this.random = random;
     secret = Bytes.generateRandom(random, Hashes.LENGTH);
   }
 
-  /** Registers {@code channel}, in place of the earlier one of {@code route} if there is one. */
-  synchronized void addRegistration(PacketChannel channel, ByteString route) {
-    removeChannel(channel);
-    List<Entry> others = registrationsByKey.getOrDefault(getKey(route), List.of());
-    Entry displaced =
-        others.stream().filter(other -> other.route.equals(route)).findAny().orElse(null);
-    if (displaced == null && others.size() == MAX_REGISTRATIONS_PER_KEY) {
-      displaced = Collections.min(others, Comparator.comparingLong(other -> other.lastHeardMillis));
+  /** Adds {@code added}, in place of the earlier one of its channel and that of its route. */
+  synchronized void addRegistration(Registration added) {
+    Route key = added.route.toKey();
+    registrationsByKey.getOrDefault(key, List.of()).forEach(added::inheritCredit);
+    removeChannel(added.channel);
+    List<Registration> others = registrationsByKey.getOrDefault(key, List.of());
+    Registration displaced =
+        others.stream().filter(other -> other.route.equals(added.route)).findAny().orElse(null);
+    if (displaced == null && others.size() >= MAX_REGISTRATIONS_PER_KEY) {
+      displaced = Collections.min(others, Comparator.comparingLong(RouteEntry::getHeardMillis));
     }
     if (displaced != null) {
-      evictEntry(displaced);
+      registrations.evictEntry(displaced);
     }
-    Entry entry = addEntry(registrations, channel, route);
-    registrationsByKey.computeIfAbsent(getKey(route), key -> new ArrayList<>(1)).add(entry);
+    registrationsByKey.merge(
+        key,
+        List.of(added),
+        (earlier, later) -> Stream.concat(earlier.stream(), later.stream()).toList());
+    registrations.addEntry(added);
   }
 
-  /** Records a packet on {@code channel}, and returns whether it is registered. */
-  synchronized boolean refreshRegistration(PacketChannel channel) {
-    return refreshEntry(registrations, channel) != null;
+  /** Records a packet on {@code channel}, and returns its registration. */
+  @Nullable Registration refreshRegistration(PacketChannel channel, long nowMillis) {
+    long dueMillis = sweepMillis.get();
+    if (nowMillis >= dueMillis
+        && sweepMillis.compareAndSet(dueMillis, nowMillis + SWEEP_INTERVAL_MILLIS)) {
+      registrations.sweepEntries(nowMillis);
+      dialers.sweepEntries(nowMillis);
+    }
+    return registrations.refreshEntry(channel, nowMillis);
   }
 
-  synchronized boolean hasRegistration(PacketChannel channel, ByteString route) {
-    Entry entry = refreshEntry(registrations, channel);
-    return entry != null && entry.route.equals(route);
-  }
-
-  synchronized void replaceListings(PacketChannel channel, Register register) {
-    if (refreshRegistration(channel)) {
-      listings.replaceListings(channel, register);
+  void replaceListings(Registration registration, Register register) {
+    synchronized (listings) {
+      if (registration.equals(registrations.findEntry(registration.channel))) {
+        listings.replaceListings(registration.channel, register);
+      }
     }
   }
 
   /** See {@link ListingIndex#findMachines}. */
-  synchronized List<LookupResult.Machine> findMachines(long token, int maxCount) {
-    removeIdleEntries();
-    return listings.findMachines(token, maxCount);
-  }
-
-  /** Returns where {@code packet} goes. Only a registered {@code source} may address a dialer. */
-  synchronized List<Hop> routePacket(PacketChannel source, byte[] packet) {
-    removeIdleEntries();
-    ByteString route = RelayPackets.readRoute(packet);
-    Entry registration = refreshEntry(registrations, source);
-    return registration == null
-        ? routeToRegistrations(source, route, packet.length)
-        : routeToDialer(registration, route, packet.length);
-  }
-
-  synchronized void removeChannel(PacketChannel channel) {
-    Entry dialer = dialers.remove(channel);
-    if (dialer != null) {
-      dialersByRoute.remove(dialer.route);
-    }
-    Entry registration = registrations.remove(channel);
-    if (registration != null) {
-      listings.removeListings(channel);
-      registrationsByKey.computeIfPresent(
-          getKey(registration.route),
-          (key, entries) -> entries.remove(registration) && entries.isEmpty() ? null : entries);
+  List<LookupResult.Machine> findMachines(long token, int maxCount, long nowMillis) {
+    synchronized (listings) {
+      return listings.findMachines(
+          token,
+          maxCount,
+          channel -> {
+            Registration registration = registrations.findEntry(channel);
+            return registration != null && !registration.isExpired(nowMillis);
+          });
     }
   }
 
-  synchronized int getRegistrationCount() {
-    removeIdleEntries();
-    return registrations.size();
-  }
-
-  synchronized int getDialerCount() {
-    removeIdleEntries();
-    return dialers.size();
-  }
-
-  synchronized long getDialCount() {
-    return dialCount;
-  }
-
-  private List<Hop> routeToDialer(Entry source, ByteString route, int byteCount) {
-    Entry dialer = dialersByRoute.get(route);
-    if (dialer == null || (!dialer.validated && dialer.allowanceBytes < byteCount)) {
+  /** Only a registration may address a dialer. */
+  List<Hop> routeToDialer(Registration source, byte[] packet, long nowMillis) {
+    Dialer dialer = dialersByRoute.get(Route.readHeader(packet));
+    if (dialer == null
+        || !dialers.checkEntry(dialer, nowMillis)
+        || !dialer.tryCharge(packet.length)) {
       return List.of();
     }
-    dialer.allowanceBytes -= byteCount;
-    int instance = RelayPackets.readInstance(source.route) ^ dialer.instanceMask;
-    return List.of(new Hop(dialer.channel, RelayPackets.replaceInstance(source.route, instance)));
+    Route returnRoute = source.route.withInstance(source.route.instance() ^ dialer.instanceMask);
+    return List.of(new Hop(dialer.channel, returnRoute, source));
   }
 
-  private List<Hop> routeToRegistrations(PacketChannel source, ByteString route, int byteCount) {
-    if (!registrationsByKey.containsKey(getKey(route))) {
-      return List.of();
-    }
-    Entry dialer = refreshDialer(source);
-
-    int instance = RelayPackets.readInstance(route);
+  List<Hop> routeToRegistrations(PacketChannel source, byte[] packet, long nowMillis) {
+    Route route = Route.readHeader(packet);
     List<Hop> hops = new ArrayList<>(1);
-    for (Entry entry : registrationsByKey.getOrDefault(getKey(route), List.of())) {
-      boolean named = RelayPackets.readInstance(entry.route) == (instance ^ dialer.instanceMask);
-      dialer.validated |= named;
-      if (named || instance == RelayPackets.ANY_INSTANCE) {
-        hops.add(new Hop(entry.channel, dialer.route));
+    Dialer dialer = null;
+    for (Registration target : registrationsByKey.getOrDefault(route.toKey(), List.of())) {
+      if (registrations.checkEntry(target, nowMillis)) {
+        dialer = dialer == null ? refreshDialer(source, nowMillis) : dialer;
+        boolean named = target.route.instance() == (route.instance() ^ dialer.instanceMask);
+        if (named || route.instance() == RelayPackets.ANY_INSTANCE) {
+          dialer.creditBytes(hops.isEmpty() ? packet.length : 0, named);
+          hops.add(new Hop(target.channel, dialer.route, target));
+        }
       }
     }
-    dialer.allowanceBytes += hops.isEmpty() ? 0 : (long) AMPLIFICATION_FACTOR * byteCount;
     return hops;
   }
 
-  /** A new dialer gets a random route. */
-  private Entry refreshDialer(PacketChannel channel) {
-    Entry entry = refreshEntry(dialers, channel);
-    if (entry == null) {
-      entry = addEntry(dialers, channel, Bytes.generateRandom(random, RelayPackets.ROUTE_BYTES));
+  void removeChannel(PacketChannel channel) {
+    dialers.removeChannel(channel);
+    registrations.removeChannel(channel);
+  }
+
+  long countRegistrations(Predicate<Registration> filter, long nowMillis) {
+    return registrations.countEntries(filter, nowMillis);
+  }
+
+  long countDialers(long nowMillis) {
+    return dialers.countEntries(dialer -> true, nowMillis);
+  }
+
+  long getDialCount() {
+    return dialCount.sum();
+  }
+
+  /** A new dialer gets a random route. One loop reads a channel, so no other adds it meanwhile. */
+  private Dialer refreshDialer(PacketChannel channel, long nowMillis) {
+    Dialer dialer = dialers.refreshEntry(channel, nowMillis);
+    if (dialer == null) {
       ByteString host = ByteString.copyFromUtf8(channel.getRemoteHost().toString());
       // Instances are odd, so an even mask never yields ANY_INSTANCE.
-      entry.instanceMask =
+      int mask =
           RelayPackets.readInstance(Hashes.computeHash("dundb.relay.mask", secret, host)) & ~1;
-      entry.validated = channel.isSourceValidated();
-      dialersByRoute.put(entry.route, entry);
-      dialCount++;
+      dialer =
+          new Dialer(
+              channel,
+              Route.parse(Bytes.generateRandom(random, RelayPackets.ROUTE_BYTES)),
+              mask,
+              nowMillis);
+      dialersByRoute.put(dialer.route, dialer);
+      dialers.addEntry(dialer);
+      dialCount.increment();
     }
-    return entry;
+    return dialer;
   }
 
-  private Entry addEntry(
-      Map<PacketChannel, Entry> entries, PacketChannel channel, ByteString route) {
-    removeIdleEntries();
-    if (entries.size() == MAX_ENTRY_COUNT) {
-      evictEntry(entries.values().iterator().next());
-    }
-    entries.put(channel, new Entry(channel, route));
-    return requireNonNull(refreshEntry(entries, channel));
-  }
-
-  private @Nullable Entry refreshEntry(Map<PacketChannel, Entry> entries, PacketChannel channel) {
-    Entry entry = entries.get(channel);
-    if (entry != null) {
-      entry.lastHeardMillis = clock.getMonotonicMillis();
-    }
-    return entry;
-  }
-
-  private void removeIdleEntries() {
-    long limitMillis = clock.getMonotonicMillis() - RelayPackets.IDLE_TIMEOUT_MILLIS;
-    for (Map<PacketChannel, Entry> entries : List.of(registrations, dialers)) {
-      while (!entries.isEmpty()
-          && entries.values().iterator().next().lastHeardMillis < limitMillis) {
-        evictEntry(entries.values().iterator().next());
+  private void removeIndexes(Registration removed) {
+    registrationsByKey.computeIfPresent(
+        removed.route.toKey(),
+        (key, entries) -> {
+          List<Registration> remaining =
+              entries.stream().filter(entry -> !entry.equals(removed)).toList();
+          return remaining.isEmpty() ? null : remaining;
+        });
+    synchronized (listings) {
+      // The channel may have registered again since its removal.
+      if (registrations.findEntry(removed.channel) == null) {
+        listings.removeListings(removed.channel);
       }
     }
-  }
-
-  private void evictEntry(Entry entry) {
-    removeChannel(entry.channel);
-    entry.channel.close();
-  }
-
-  private static ByteString getKey(ByteString route) {
-    return route.substring(0, RelayPackets.KEY_BYTES);
   }
 }

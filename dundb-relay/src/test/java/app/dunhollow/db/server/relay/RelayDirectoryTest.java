@@ -138,7 +138,7 @@ class RelayDirectoryTest extends VirtualRelay {
     index.replaceListings(first, createRegister(ByteString.EMPTY, 5, 6, 7));
 
     assertThat(List.of(1, 2, 3, 4, 5, 6, 7))
-        .filteredOn(token -> !index.findMachines(token, 1).isEmpty())
+        .filteredOn(token -> !index.findMachines(token, 1, channel -> true).isEmpty())
         .containsExactly(3, 5, 6);
   }
 

@@ -53,7 +53,10 @@ class VirtualRelay {
   final VirtualTransport transport =
       network.attach(
           new MachineId(Bytes.generateRandom(random, MachineId.LENGTH)), List.of(DIRECT_ADDRESS));
+  final Deque<Runnable> turns = new ArrayDeque<>();
   RelayRouter router;
+  RelayAuthorizer authorizer;
+  long deliveredCount;
   private MeterRegistry meters;
 
   VirtualRelay() {
@@ -62,8 +65,27 @@ class VirtualRelay {
 
   final void startRelay() {
     meters = new SimpleMeterRegistry();
-    router = new RelayRouter(scheduler, random, meters);
-    transport.acceptPackets(router);
+    router = new RelayRouter(scheduler, random, meters, authorizer, () -> turns::add);
+    transport.acceptPackets(
+        new PacketListener() {
+          @Override
+          public void onPacket(PacketChannel channel, byte[] packet) {
+            receivePacket(channel, packet);
+          }
+
+          @Override
+          public void onClose(PacketChannel channel, String reason) {
+            router.onClose(channel, reason);
+          }
+        });
+  }
+
+  /** Handles {@code packet} as an idle event loop does. */
+  final void receivePacket(PacketChannel channel, byte[] packet) {
+    router.onPacket(channel, packet);
+    while (!turns.isEmpty()) {
+      turns.remove().run();
+    }
   }
 
   final long readGauge(String name) {
@@ -91,7 +113,7 @@ class VirtualRelay {
 
     void sendToRelay(byte[] packet) {
       sentBytes += packet.length;
-      router.onPacket(this, packet);
+      receivePacket(this, packet);
     }
 
     void forwardBytes(ByteString route, int byteCount) {
@@ -129,6 +151,7 @@ class VirtualRelay {
     @Override
     public void sendPacket(byte[] packet) {
       packets.add(packet);
+      deliveredCount++;
       receivedBytes += packet.length;
     }
 

@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.fleet.RelayAuthorizations;
 import app.dunhollow.db.replication.join.EndpointMessages;
 import app.dunhollow.db.replication.maintenance.WriterListings;
 import app.dunhollow.db.replication.proto.DormantRecord;
@@ -59,6 +60,11 @@ final class DormancyCheck {
                 machine.environment().clock().getWallMillis() + Math.min(idleMillis, refreshMillis))
             .setMachineHash(GroupWatcher.computeMachineHash(machine));
     relays.forEach(relay -> record.addRelays(relay.uri()));
+    if (!relays.isEmpty()) {
+      record.setRelayAuthorization(
+          RelayAuthorizations.createAuthorization(
+              state.getGroupId(), state.getMembership().getHosting()));
+    }
     return record.build();
   }
 

@@ -64,7 +64,7 @@ final class Authorizations {
     return Hashes.computeHash("dundb/issuer", issuer, encodeLong(maxQuotaBytes));
   }
 
-  private static ByteString hashGroup(GroupId groupId, long quotaBytes) {
+  static ByteString hashGroup(GroupId groupId, long quotaBytes) {
     return Hashes.computeHash("dundb/group-authorization", groupId.bytes(), encodeLong(quotaBytes));
   }
 

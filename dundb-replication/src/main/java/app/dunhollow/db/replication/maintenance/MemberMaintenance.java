@@ -33,6 +33,7 @@ public final class MemberMaintenance {
   private final InvitationCloser closer;
   private final List<Cancellable> relayRegistrations = new ArrayList<>();
   private final WriterListings listings;
+  private final AuthorizationOffers authorizations;
   private boolean started;
 
   /** The local addresses at the latest {@link #publishAddresses}. */
@@ -49,6 +50,7 @@ public final class MemberMaintenance {
     this.redemption = redemption;
     this.closer = closer;
     listings = new WriterListings(state);
+    authorizations = new AuthorizationOffers(state);
   }
 
   /** Runs when the device has synced or loaded, and after each change of the membership. */
@@ -74,6 +76,7 @@ public final class MemberMaintenance {
                       && state.isTrusted(key.getIdentity().getId()))
           .forEach(key -> registerAtRelays(key.getNetwork(), addresses));
     }
+    authorizations.updateOffers();
     redemption.retryEarlyInvitation();
     appendIfPresent(state.getKeyRing().createRequestRecord());
     scheduleGrant();
@@ -96,6 +99,7 @@ public final class MemberMaintenance {
     if (started && !invitationRelays.equals(state.getInvitationDonors().listRelays())) {
       started = false;
       listings.cancelListings();
+      authorizations.cancelOffers();
       scheduleDuties();
     }
     // Not compared with the log, or two clones of one disk would overwrite each other without end.
@@ -146,6 +150,7 @@ public final class MemberMaintenance {
     relayRegistrations.forEach(Cancellable::cancel);
     relayRegistrations.clear();
     listings.cancelListings();
+    authorizations.cancelOffers();
     started = false;
   }
 

@@ -106,6 +106,8 @@ public final class GroupWatcher {
     for (String uri : record.getRelaysList()) {
       Address relay = new Address(uri);
       registrations.add(network.registerAtRelay(relay));
+      registrations.add(
+          network.getRelayDirectory().addAuthorization(relay, record.getRelayAuthorization()));
       for (ByteString secret : record.getListingSecretsList()) {
         registrations.add(network.getRelayDirectory().addListing(relay, secret));
       }

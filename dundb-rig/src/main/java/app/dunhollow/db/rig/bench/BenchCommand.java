@@ -4,6 +4,7 @@ import app.dunhollow.db.rig.fleetbench.FleetBenchCommand;
 import app.dunhollow.db.rig.fleetbench.FleetReportCommand;
 import app.dunhollow.db.rig.groupbench.GroupBenchCommand;
 import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
+import app.dunhollow.db.rig.relaybench.RelayBenchCommand;
 import app.dunhollow.db.rig.sqlbench.SqlBenchCommand;
 import app.dunhollow.db.rig.storage.StorageBenchmarkCommand;
 import picocli.CommandLine.Command;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
       GroupsBenchCommand.class,
       CommitsBenchCommand.class,
       ReconnectBenchCommand.class,
+      RelayBenchCommand.class,
       HealBenchCommand.class,
       GroupBenchCommand.class,
       IdleBenchCommand.class,

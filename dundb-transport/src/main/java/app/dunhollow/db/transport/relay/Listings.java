@@ -11,6 +11,9 @@ public final class Listings {
   /** With the longest relay address, a registration with this many listings fits a datagram. */
   public static final int MAX_LISTING_COUNT = 36;
 
+  /** The same beside an authorization of up to 256 bytes. */
+  public static final int MAX_AUTHORIZED_LISTING_COUNT = 24;
+
   private Listings() {}
 
   static long deriveToken(ByteString secret, Address relay) {

@@ -68,15 +68,15 @@ public final class RelayPackets {
     return ByteBuffer.wrap(route.toByteArray()).getInt(KEY_BYTES);
   }
 
-  /** Overwrites the header of a forwarded {@code packet}. */
-  public static void writeHeader(byte[] packet, ByteString route, boolean fromStream) {
-    packet[0] = fromStream ? FORWARDED_FROM_STREAM : FORWARDED;
-    route.copyTo(packet, 1);
+  /** Returns the first byte of a forwarded packet. */
+  public static byte getForwardedType(boolean fromStream) {
+    return fromStream ? FORWARDED_FROM_STREAM : FORWARDED;
   }
 
   public static byte[] wrapPacket(ByteString route, byte[] content) {
     byte[] packet = new byte[HEADER_BYTES + content.length];
-    writeHeader(packet, route, false);
+    packet[0] = FORWARDED;
+    route.copyTo(packet, 1);
     System.arraycopy(content, 0, packet, HEADER_BYTES, content.length);
     return packet;
   }

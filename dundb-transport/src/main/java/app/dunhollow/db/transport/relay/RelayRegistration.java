@@ -3,6 +3,7 @@ package app.dunhollow.db.transport.relay;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.runtime.Cancellable;
@@ -92,6 +93,11 @@ final class RelayRegistration implements ChannelSearch.Owner {
   /** Newest first. */
   private final List<Listing> listings = new ArrayList<>(0);
 
+  private final List<ByteString> authorizations = new ArrayList<>(0);
+
+  /** The fleet that the relay has claimed to belong to. */
+  private ByteString operatorId = ByteString.EMPTY;
+
   private int listingRevision;
   private int confirmedListingRevision;
 
@@ -148,6 +154,15 @@ final class RelayRegistration implements ChannelSearch.Owner {
     return Cancellable.forAction(() -> removeListing(listing));
   }
 
+  synchronized Cancellable addAuthorization(ByteString authorization) {
+    boolean lacked = findAuthorization().isEmpty();
+    authorizations.add(authorization);
+    if (lacked) {
+      announceAuthorization();
+    }
+    return Cancellable.forAction(() -> removeAuthorization(authorization));
+  }
+
   synchronized void close() {
     if (!searching) {
       requireNonNull(channel)
@@ -189,6 +204,11 @@ final class RelayRegistration implements ChannelSearch.Owner {
     }
     try {
       Response response = Response.parseFrom(packet);
+      if (response.getOperatorId().size() == MachineId.LENGTH
+          && !response.getOperatorId().equals(operatorId)) {
+        operatorId = response.getOperatorId();
+        announceAuthorization();
+      }
       if (response.hasRegistered()) {
         setTicket(response.getRegistered());
         if (response.hasListingRevision()) {
@@ -228,14 +248,39 @@ final class RelayRegistration implements ChannelSearch.Owner {
     listingRevision++;
   }
 
+  private synchronized void removeAuthorization(ByteString authorization) {
+    authorizations.remove(authorization);
+  }
+
+  /** It travels in place of the next keepalive, unless a proof carries it earlier. */
+  private void announceAuthorization() {
+    listingRevision += findAuthorization().isEmpty() ? 0 : 1;
+  }
+
+  /** Returns the oldest, so that the relay sees only one group of this machine. */
+  private ByteString findAuthorization() {
+    for (ByteString authorization : authorizations) {
+      if (!operatorId.isEmpty() && authorization.startsWith(operatorId)) {
+        return authorization;
+      }
+    }
+    return ByteString.EMPTY;
+  }
+
   private Register.Builder createProof() {
     return RegistrationProofs.createProof(context.identity(), relay, ticket, context.instance())
         .toBuilder();
   }
 
   private void sendRegister(PacketChannel target, Register.Builder register) {
+    ByteString authorization = findAuthorization();
+    int maxListingCount =
+        authorization.isEmpty()
+            ? Listings.MAX_LISTING_COUNT
+            : Listings.MAX_AUTHORIZED_LISTING_COUNT;
     register
-        .addAllListings(listings.subList(0, Math.min(listings.size(), Listings.MAX_LISTING_COUNT)))
+        .setAuthorization(authorization)
+        .addAllListings(listings.subList(0, Math.min(listings.size(), maxListingCount)))
         .setListingRevision(listingRevision);
     target.sendPacket(Requests.createRequest().setRegister(register).build().toByteArray());
   }

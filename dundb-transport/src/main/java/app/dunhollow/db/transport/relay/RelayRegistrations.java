@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The relays at which one machine keeps itself registered. Thread-safe. */
 public final class RelayRegistrations implements RelayDirectory {
@@ -53,16 +54,13 @@ public final class RelayRegistrations implements RelayDirectory {
   }
 
   @Override
-  public synchronized Cancellable addListing(Address relay, ByteString secret) {
-    if (closed) {
-      return () -> {};
-    }
-    Cancellable request = addRequest(relay);
-    Cancellable listing = requireNonNull(registrations.get(relay)).addListing(secret);
-    return () -> {
-      listing.cancel();
-      request.cancel();
-    };
+  public Cancellable addListing(Address relay, ByteString secret) {
+    return addToRegistration(relay, registration -> registration.addListing(secret));
+  }
+
+  @Override
+  public Cancellable addAuthorization(Address relay, ByteString authorization) {
+    return addToRegistration(relay, registration -> registration.addAuthorization(authorization));
   }
 
   @Override
@@ -88,6 +86,19 @@ public final class RelayRegistrations implements RelayDirectory {
     context.workingRelays().clear();
     registrations.values().forEach(RelayRegistration::close);
     registrations.clear();
+  }
+
+  private synchronized Cancellable addToRegistration(
+      Address relay, Function<RelayRegistration, Cancellable> add) {
+    if (closed) {
+      return () -> {};
+    }
+    Cancellable request = addRequest(relay);
+    Cancellable addition = add.apply(requireNonNull(registrations.get(relay)));
+    return () -> {
+      addition.cancel();
+      request.cancel();
+    };
   }
 
   private synchronized void removeRequest(Address relay) {

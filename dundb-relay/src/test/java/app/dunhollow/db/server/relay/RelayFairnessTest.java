@@ -1,0 +1,94 @@
+package app.dunhollow.db.server.relay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.transport.packet.Protocol;
+import app.dunhollow.db.transport.relay.RelayPackets;
+import app.dunhollow.db.transport.socket.NativeDatagramSocket;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A loop that reads and forwards in virtual time, in front of a socket buffer of 3,000 packets. */
+class RelayFairnessTest extends VirtualRelay {
+  private static final int READ_MICROS = 1;
+  private static final int SEND_MICROS = 4;
+  private static final int CAPACITY_PER_MILLI = 1_000 / (READ_MICROS + SEND_MICROS);
+  private static final int DURATION_MILLIS = 1_000;
+
+  private final class User {
+    final Identity identity = Identity.generate(random);
+    final Client machine = new Client(Protocol.DATAGRAM);
+    final List<Client> dialers = new ArrayList<>();
+    final byte[] packet =
+        RelayPackets.wrapPacket(
+            RelayPackets.createRoute(identity.getId(), ADDRESS.uri(), 0), new byte[1]);
+
+    User(int dialerCount) throws IOException {
+      machine.register(identity, 1);
+      while (dialers.size() < dialerCount) {
+        dialers.add(new Client(Protocol.DATAGRAM));
+      }
+    }
+
+    Runnable createArrival() {
+      Client dialer = dialers.get(random.nextInt(dialers.size()));
+      return () -> router.onPacket(dialer, packet);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 500", "40, 1"})
+  void lightUserLosesNothingAtTwiceTheCapacity(int heavyCount, int dialerCount) throws IOException {
+    User light = new User(1);
+    List<User> heavy = new ArrayList<>();
+    while (heavy.size() < heavyCount) {
+      heavy.add(new User(dialerCount));
+    }
+    Deque<Runnable> socket = new ArrayDeque<>();
+    long busyMicros = 0;
+    int lightCount = 0;
+
+    for (int millis = 0; millis < DURATION_MILLIS + 100; millis++) {
+      int lightIndex = random.nextInt(2 * CAPACITY_PER_MILLI);
+      for (int index = 0; index < 2 * CAPACITY_PER_MILLI && millis < DURATION_MILLIS; index++) {
+        lightCount += index == lightIndex ? 1 : 0;
+        if (socket.size() < 3_000) {
+          socket.add(
+              (index == lightIndex ? light : heavy.get(random.nextInt(heavyCount)))
+                  .createArrival());
+        }
+      }
+      busyMicros = Math.max(busyMicros, millis * 1_000L);
+      while (busyMicros < (millis + 1) * 1_000L && !(socket.isEmpty() && turns.isEmpty())) {
+        busyMicros += runTurn(socket);
+      }
+      scheduler.advanceTime(1);
+    }
+
+    assertThat(light.machine.packets).hasSize(lightCount);
+    IntSummaryStatistics counts =
+        heavy.stream().mapToInt(user -> user.machine.packets.size()).summaryStatistics();
+    assertThat(counts.getSum()).isGreaterThan(CAPACITY_PER_MILLI * DURATION_MILLIS * 7L / 10);
+    assertThat(counts.getMin()).isGreaterThan(counts.getMax() * 9 / 10);
+  }
+
+  /** Returns the microseconds that the turn takes. */
+  private long runTurn(Deque<Runnable> socket) {
+    long startCount = deliveredCount;
+    int readCount = Math.min(socket.size(), NativeDatagramSocket.MAX_RECEIVE_COUNT);
+    for (int count = 0; count < readCount; count++) {
+      socket.remove().run();
+    }
+    if (!turns.isEmpty()) {
+      turns.remove().run();
+    }
+    return (long) readCount * READ_MICROS + (deliveredCount - startCount) * SEND_MICROS;
+  }
+}
