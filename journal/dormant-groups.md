@@ -41,10 +41,29 @@ Those starts had one open group. Twelve open ones were not measured. The bytes o
 A stress run had two devices with 60 shared groups, with and without a relay, and four threads that wrote to random groups between restarts. A listener saw each remote write
 within 0.6 s, and both devices ended with every row.
 
+## A host that needs a snapshot
+
+A join waits if no host has a snapshot that its invitation allows, and a host can ask only a writer with a session. If all writers were dormant, the join waited for the next change or refresh. Now
+`WriterRequest` makes the host report the group as changed to the writers' watches, present and later ones, until one of them has a session or the need ends. The message is the existing one, so devices
+need no change, and their doubling delay bounds the cycle if no writer can build. A message of its own would have saved nothing, because the device must open the group either way.
+The protocol's two halves have tests in virtual time; no test on sockets loses a snapshot.
+
+## The fault test
+
+`rig fault-test --rarely-used-groups 30` gives every device that many further hosted groups. To check the test, a build whose hosts never report a later change was run with 24 groups.
+
+| Version of the test | That build |
+| --- | --- |
+| Rare writes during the ordinary rounds, and no probe before the deadline | Passed. Each round has a partition, a device without hosts opens its groups, and its next watch compares the digest anew. |
+| Also a phase with only kills, whose writes continue after the restarts | Failed with three late groups. |
+
+With the real build, seeds 11, 12 and 13 had no violation: 8 devices in 4 processes, 30 such groups, 10-300 ms of delay, and 120 s each on a busy machine. Together they had 3,116 acknowledged writes,
+27 kills of devices, 13 of hosts, and 8 erased or restored disks. At least 18 of the kills hit a process with dormant groups. Seeds 11 and 12 had first ended with an error of the test, which expected a dormant group on a device that it had erased.
+
 ## Not done
 
 - Groups without hosts, and groups with a member that listens on a port, always stay open. They would need a watch between members.
 - A device that starts offline opens every group that has a member at a relay, because it cannot tell its own outage from that of the hosts.
-- The simulator runs the engine without `GroupRegistry`, so it has no dormant groups. `GroupWatcherTest` covers the protocol in virtual time, and `DormantGroupsTest` the rest on sockets.
-- A host cannot ask a dormant writer for a snapshot. That matters only if every host has lost the snapshot but kept the log.
+- The simulator runs the engine without `GroupRegistry`, so it has no dormant groups. `GroupWatcherTest` covers the protocol in virtual time, and `DormantGroupsTest` and the fault test the rest on sockets.
+- A snapshot that would only shorten the log's tail opens no dormant writer. It waits for the next writer with a session.
 - Hosts' overload control does not count watch requests.
