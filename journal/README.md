@@ -95,6 +95,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Placement, and comparing millions of groups](bucket-digests.md)
 - [A load generator for a whole region](load-generator.md)
 - [Where a fleet's CPU time goes](fleet-costs.md)
+- [A region on separate machines](region-runs.md)
 - [Hosts of version 0.1.0 under load](fleet-capacity-0.1.0.md)
 - [A host's CPU time over UDP](host-cpu.md)
 - [A host's threads, and its group commit](host-threads.md)
