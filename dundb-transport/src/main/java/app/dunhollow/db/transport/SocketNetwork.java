@@ -14,17 +14,14 @@ import app.dunhollow.db.transport.path.DialPolicy;
 import app.dunhollow.db.transport.relay.RelayDialer;
 import app.dunhollow.db.transport.relay.RelayRegistrations;
 import app.dunhollow.db.transport.relay.RelaySelection;
-import app.dunhollow.db.transport.session.HandshakeQueue;
-import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.BufferBudget;
+import app.dunhollow.db.transport.socket.DescriptorBudget;
 import app.dunhollow.db.transport.socket.LocalPorts;
 import app.dunhollow.db.transport.socket.SocketDialer;
-import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One machine's sockets and relay registrations, as the packet network below its sessions. */
@@ -54,14 +51,6 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
             options.proxy,
             options.sslContext);
     registrations = new RelayRegistrations(options.identity, dialer, policy, this);
-    HandshakeQueue handshakes = threads.getHandshakeQueue();
-    IntSupplier workQueueDepth = options.workQueueDepth;
-    AcceptThrottle throttle =
-        workQueueDepth == null
-            ? null
-            : new AcceptThrottle(
-                () -> handshakes.getRequestCount() + workQueueDepth.getAsInt(),
-                Runtime.getRuntime().availableProcessors());
     server =
         options.listenAddress == null
             ? null
@@ -70,11 +59,10 @@ final class SocketNetwork implements PacketNetwork, PacketListener {
                 threads.getEventLoops(),
                 new SocketServer.Options(
                     options.maxIncomingCount == null
-                        ? SocketLimit.forThisProcess(handshakes::isHalfFull)
-                        : new SocketLimit(options.maxIncomingCount, handshakes::isHalfFull),
-                    throttle,
+                        ? DescriptorBudget.forThisProcess().getConnectionCount()
+                        : options.maxIncomingCount,
                     sendBudget,
-                    throttle != null),
+                    options.forHost),
                 this);
 
     localPorts =

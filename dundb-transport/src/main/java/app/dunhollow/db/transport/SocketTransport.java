@@ -6,12 +6,11 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.transport.discovery.LanDiscovery;
+import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.noise.NoiseHandshaker;
 import app.dunhollow.db.transport.packet.PacketNetwork;
 import app.dunhollow.db.transport.path.DialPolicy;
-import app.dunhollow.db.transport.session.HandshakeQueue;
 import app.dunhollow.db.transport.session.SessionNetwork;
-import app.dunhollow.db.transport.socket.AcceptThrottle;
 import app.dunhollow.db.transport.socket.Proxy;
 import app.dunhollow.db.transport.socket.ServerLocation;
 import app.dunhollow.db.transport.socket.SocketServer;
@@ -20,7 +19,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +48,7 @@ public final class SocketTransport implements AutoCloseable {
     sockets = new SocketNetwork(builder, threads, policy);
     NoiseHandshaker handshaker =
         new NoiseHandshaker(builder.identity, builder.aliases, policy.getEnvironment().random());
-    if (builder.workQueueDepth != null) {
+    if (builder.forHost) {
       handshaker.issueTickets(policy.getEnvironment().clock());
       handshaker.cacheStaticSecrets(
           (int)
@@ -93,9 +91,13 @@ public final class SocketTransport implements AutoCloseable {
     return sessions.countUnsentBytes() + sockets.countUnsentBytes();
   }
 
-  /** See {@link HandshakeQueue#getDelayMillis}. */
-  public long getHandshakeDelayMillis() {
-    return threads.getHandshakeQueue().getDelayMillis();
+  /** Returns how long the oldest handshake, packet or task has waited for a network thread. */
+  public long getQueueDelayMillis() {
+    long delayMillis = threads.getHandshakeQueue().getDelayMillis();
+    for (EventLoop loop : threads.getEventLoops()) {
+      delayMillis = Math.max(delayMillis, loop.getBacklogMillis());
+    }
+    return delayMillis;
   }
 
   /** Announces the listen address by mDNS, and looks for the peers there. Call it at most once. */
@@ -157,7 +159,7 @@ public final class SocketTransport implements AutoCloseable {
     final Set<Address> advertisedAddresses = new LinkedHashSet<>();
     final Set<Address> relays = new LinkedHashSet<>();
     @Nullable Address listenAddress;
-    @Nullable IntSupplier workQueueDepth;
+    boolean forHost;
     @Nullable Integer maxIncomingCount;
     boolean localSharing;
     @Nullable Proxy proxy;
@@ -205,12 +207,9 @@ public final class SocketTransport implements AutoCloseable {
       return this;
     }
 
-    /**
-     * For a host: reads a UDP socket on each core, caches key agreements, and installs an {@link
-     * AcceptThrottle} that counts {@code queueDepth} and waiting handshakes.
-     */
-    public Builder throttleAccepts(IntSupplier queueDepth) {
-      workQueueDepth = queueDepth;
+    /** Reads a UDP socket on each core, and caches key agreements. */
+    public Builder forHost() {
+      forHost = true;
       return this;
     }
 

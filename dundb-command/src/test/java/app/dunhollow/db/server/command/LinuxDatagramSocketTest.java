@@ -9,7 +9,6 @@ import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.socket.BufferBudget;
 import app.dunhollow.db.transport.socket.NativeDatagramSocket;
-import app.dunhollow.db.transport.socket.SocketLimit;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -93,8 +92,7 @@ class LinuxDatagramSocketTest {
     return new SocketServer(
         Address.parse(host + ":0"),
         threads.getEventLoops(),
-        new SocketServer.Options(
-            SocketLimit.forThisProcess(() -> false), null, BufferBudget.forSendBuffers(), false),
+        new SocketServer.Options(1_000, BufferBudget.forSendBuffers(), false),
         new PacketListener() {
           @Override
           public void onPacket(PacketChannel channel, byte[] packet) {

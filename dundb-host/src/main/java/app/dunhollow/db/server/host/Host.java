@@ -71,7 +71,7 @@ public final class Host implements MeterBinder, AutoCloseable {
       resources.addResource(scheduler);
       ThreadPoolScheduler writer = new ThreadPoolScheduler(1);
       resources.addResource(writer);
-      transport = transportBuilder.throttleAccepts(scheduler::getQueueDepth).open();
+      transport = transportBuilder.forHost().open();
       resources.addResource(transport);
       Environment environment = Environment.forProduction(scheduler);
       SessionNetwork network = transport.getNetwork();
@@ -85,7 +85,9 @@ public final class Host implements MeterBinder, AutoCloseable {
               hostList,
               storage,
               writer,
+              new LoadSignals(this::getQueueDelayMillis, transport::countUnsentBytes),
               listFiles::saveList);
+      network.setHandshakeAdmission(service.getHandshakeAdmission());
       resources.addResource(() -> service.closeReplicas().join());
       resources.addResource(network);
     } catch (RuntimeException e) {
@@ -125,13 +127,6 @@ public final class Host implements MeterBinder, AutoCloseable {
         .description(
             "Unix time at which the data directory was last found empty, restored or damaged")
         .register(registry);
-    Gauge.builder("dundb.unsent.bytes", transport::countUnsentBytes)
-        .description("Messages and TCP packets that wait to be sent")
-        .register(registry);
-    Gauge.builder(
-            "dundb.handshake.delay.seconds", () -> transport.getHandshakeDelayMillis() / 1_000.0)
-        .description("How long the oldest queued handshake has waited")
-        .register(registry);
     Gauge.builder("dundb.connections", transport.getNetwork()::countSessions)
         .description("Open sessions")
         .register(registry);
@@ -143,6 +138,10 @@ public final class Host implements MeterBinder, AutoCloseable {
   @Override
   public void close() {
     resources.close();
+  }
+
+  private long getQueueDelayMillis() {
+    return Math.max(scheduler.getQueueDelayMillis(), transport.getQueueDelayMillis());
   }
 
   private static SocketTransport.Builder configureTransport(

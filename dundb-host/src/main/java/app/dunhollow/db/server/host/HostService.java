@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.watch.WatchServer;
+import app.dunhollow.db.transport.session.HandshakeAdmission;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,8 +26,10 @@ public final class HostService implements MeterBinder {
   private final FleetPolicy policy;
 
   private final HostedGroups groups;
-  private final LoadShedder shedder;
+  
   private final StartupGate startupGate;
+  private final AdmissionController admission;
+  private final DeviceRequests requests;
   private final FleetPeers peers;
   private final Maintenance maintenance;
   private final FleetCallServer callServer;
@@ -42,8 +45,12 @@ public final class HostService implements MeterBinder {
    * @param saveHostList stores a newer list durably
    */
   public HostService(
-      Machine machine, HostList hostList, HostStorage storage, Consumer<HostList> saveHostList) {
-    this(machine, hostList, storage, machine.environment().scheduler(), saveHostList);
+      Machine machine,
+      HostList hostList,
+      HostStorage storage,
+      LoadSignals signals,
+      Consumer<HostList> saveHostList) {
+    this(machine, hostList, storage, machine.environment().scheduler(), signals, saveHostList);
   }
 
   /** {@code writer} runs the {@link GroupCommitter}. */
@@ -52,6 +59,7 @@ public final class HostService implements MeterBinder {
       HostList hostList,
       HostStorage storage,
       Scheduler writer,
+      LoadSignals signals,
       Consumer<HostList> saveHostList) {
     MachineId self = machine.identity().getId();
 
@@ -66,8 +74,12 @@ public final class HostService implements MeterBinder {
             policy,
             storage::getStore,
             new GroupCommitter(storage, writer, machine.environment().clock()));
-    shedder = new LoadShedder(machine.environment(), groups, policy::isAwaitingRepair);
-    startupGate = new StartupGate(machine, policy, storage, shedder);
+    
+    admission = new AdmissionController(machine.environment(), signals);
+    requests =
+        new DeviceRequests(
+            machine.environment().clock(), admission, groups, policy::isAwaitingRepair);
+    startupGate = new StartupGate(machine, policy, storage, requests::acceptGroupStream);
     peers = new FleetPeers(machine, policy, executor, saveHostList);
     maintenance =
         new Maintenance(
@@ -80,7 +92,7 @@ public final class HostService implements MeterBinder {
                 groups,
                 peers,
                 executor,
-                shedder::isUnderLoad));
+                requests::isUnderLoad));
     callServer = new FleetCallServer(maintenance);
     servesWatches = machine.features().contains(Feature.GROUP_WATCH);
     watchServer =
@@ -107,7 +119,12 @@ public final class HostService implements MeterBinder {
   public boolean isReady() {
     return peers.isSelfListed()
         && !maintenance.context.storage().hasRecentWriteFailure()
-        && !shedder.isShedding();
+        && !admission.isShedding();
+  }
+
+  /** Returns what the network of this host must ask before each key agreement. */
+  public HandshakeAdmission getHandshakeAdmission() {
+    return admission;
   }
 
   public void setHeadObserver(HeadObserver observer) {
@@ -122,7 +139,8 @@ public final class HostService implements MeterBinder {
   @Override
   public void bindTo(MeterRegistry registry) {
     new MaintenanceMeters(maintenance).bindTo(registry);
-    shedder.bindTo(registry);
+    admission.bindTo(registry);
+    requests.bindTo(registry);
     releases.bindTo(registry);
     FunctionCounter.builder("dundb.engine.loads", groups, HostedGroups::getEngineStartCount)
         .description("Times that a group needed more than its head record")
@@ -136,17 +154,19 @@ public final class HostService implements MeterBinder {
       stream.markAuthorized();
     }
     if (ReplicaRouter.isGroupStream(openingMessage)) {
-      if (!fromHost) {
-        releases.countStream(openingMessage);
+      if (fromHost) {
+        // It continues work that the fleet has already admitted.
+        return groups.acceptStream(stream, openingMessage);
       }
-      // A stream from a host continues work that the fleet has already accepted.
-      return (fromHost ? groups : startupGate).acceptStream(stream, openingMessage);
+      
+      releases.countStream(openingMessage);
+      return startupGate.acceptStream(stream, openingMessage);
     }
     if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
       return new ReplicationReceiver(stream, groups, scheduler);
     }
     if (servesWatches && openingMessage.startsWith(WatchServer.HEADER)) {
-      return watchServer.acceptStream(stream, openingMessage);
+      return requests.acceptOtherStream(() -> watchServer.acceptStream(stream, openingMessage));
     }
     return callServer.acceptStream(stream, openingMessage);
   }

@@ -8,26 +8,20 @@ import java.util.stream.LongStream;
 
 /** The outcomes and latencies of the requests of devices. */
 final class RequestMeters {
-  final Counter hostRefusals;
-  final Counter groupRefusals;
-  final Counter inputRefusals;
+  final Counter refusals;
   final Timer joinLatency;
   final Timer reconnectLatency;
 
   RequestMeters(MeterRegistry registry) {
-    hostRefusals = describeRefusals("host_overloaded").register(registry);
-    groupRefusals = describeRefusals("group_overloaded").register(registry);
-    inputRefusals = describeRefusals("request_refused").register(registry);
+    refusals =
+        Counter.builder("dundb.refusals")
+            .description("Refused device streams")
+            .tag("reason", "request_refused")
+            .register(registry);
     joinLatency =
         describeLatency("join", "From a join request to its acceptance").register(registry);
     reconnectLatency =
         describeLatency("reconnect", "From a stream to its session").register(registry);
-  }
-
-  private static Counter.Builder describeRefusals(String reason) {
-    return Counter.builder("dundb.refusals")
-        .description("Refused device streams")
-        .tag("reason", reason);
   }
 
   private static Timer.Builder describeLatency(String name, String description) {

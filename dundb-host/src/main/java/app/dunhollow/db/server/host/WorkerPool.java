@@ -126,6 +126,12 @@ final class WorkerPool implements Scheduler, AutoCloseable {
     return tasks.size();
   }
 
+  /** Returns how long the oldest task has waited for a worker. */
+  synchronized long getQueueDelayMillis() {
+    Task oldest = tasks.peek();
+    return oldest == null ? 0 : (System.nanoTime() - oldest.queuedNanos()) / 1_000_000;
+  }
+
   @Override
   public synchronized void close() {
     closed = true;

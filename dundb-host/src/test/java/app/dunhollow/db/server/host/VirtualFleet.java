@@ -20,6 +20,7 @@ import app.dunhollow.db.server.fleet.FleetCall;
 import app.dunhollow.db.server.fleet.FleetStatus;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.transport.session.SessionNetwork;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
@@ -193,8 +194,13 @@ final class VirtualFleet {
     Machine machine;
     HostService service;
     VirtualTransport transport;
+    SessionNetwork sessions;
     MeterRegistry meters;
     FeatureSet features = FeatureSet.ALL;
+
+    /** What the admission controller measures. */
+    long queueDelayMillis;
+
     final OffsetClock clock = new OffsetClock(scheduler);
     private ProcessScheduler process;
     private ProcessScheduler linkProcess;
@@ -212,13 +218,17 @@ final class VirtualFleet {
       writer = new ProcessScheduler();
       transport.setEventExecutor(linkProcess::runTask);
       Environment processEnvironment = new Environment(clock, random, process);
-      machine =
-          new Machine(
-                  key,
-                  processEnvironment,
-                  transport.startProcess(key, new Environment(clock, random, linkProcess)))
-              .withFeatures(features);
-      service = new HostService(machine, hostList, storage, writer, list -> {});
+      sessions = transport.startProcess(key, new Environment(clock, random, linkProcess));
+      machine = new Machine(key, processEnvironment, sessions).withFeatures(features);
+      service =
+          new HostService(
+              machine,
+              hostList,
+              storage,
+              writer,
+              new LoadSignals(() -> queueDelayMillis, () -> 0),
+              list -> {});
+      sessions.setHandshakeAdmission(service.getHandshakeAdmission());
       meters = new SimpleMeterRegistry();
       service.bindTo(meters);
     }

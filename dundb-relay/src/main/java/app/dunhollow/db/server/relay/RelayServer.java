@@ -7,7 +7,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.transport.TransportThreads;
 import app.dunhollow.db.transport.loop.EventLoop;
 import app.dunhollow.db.transport.socket.BufferBudget;
-import app.dunhollow.db.transport.socket.SocketLimit;
+import app.dunhollow.db.transport.socket.DescriptorBudget;
 import app.dunhollow.db.transport.socket.SocketServer;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -33,7 +33,8 @@ public final class RelayServer implements AutoCloseable {
         new SocketServer(
             builder.listenAddress,
             threads.getEventLoops(),
-            new SocketServer.Options(SocketLimit.forThisProcess(() -> false), null, budget, true),
+            new SocketServer.Options(
+                DescriptorBudget.forThisProcess().getConnectionCount(), budget, true),
             new RelayRouter(
                 Clock.SYSTEM,
                 new SecureRandom(),

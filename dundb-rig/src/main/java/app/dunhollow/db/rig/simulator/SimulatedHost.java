@@ -6,6 +6,7 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.host.HostService;
+import app.dunhollow.db.server.host.LoadSignals;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,7 @@ final class SimulatedHost extends SimulatedMachine {
             machine.withDiskCreatedAt(diskCreatedAtMillis),
             getHostList(),
             new SimulatedHostStorage(this),
+            LoadSignals.IDLE,
             list -> storedList = list)
         .setHeadObserver(new HeadCheck(this, machine));
   }

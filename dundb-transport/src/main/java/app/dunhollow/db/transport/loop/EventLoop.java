@@ -33,6 +33,11 @@ public final class EventLoop implements Scheduler {
   private static final long FAILURE_DELAY_NANOS = 10_000_000;
   private static final long AWAKE = Long.MIN_VALUE;
 
+  /** A turn with this many events may have left packets in a socket. */
+  private static final int FULL_TURN_EVENT_COUNT = 64;
+
+  private static final long NO_BACKLOG = Long.MAX_VALUE;
+
   /** The owner of a registered socket. */
   public interface ReadinessHandler {
     /** Receives {@link SelectionKey#readyOps}, and returns the number of packets that it read. */
@@ -42,6 +47,9 @@ public final class EventLoop implements Scheduler {
   private final EventLoopGroup group;
   private final int index;
   private final WakeUpCoalescer coalescer = new WakeUpCoalescer();
+
+  /** The start of the first turn since the last one that was not full. */
+  private volatile long backlogStartMillis = NO_BACKLOG;
 
   // Guarded by this.
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -63,6 +71,12 @@ public final class EventLoop implements Scheduler {
   /** Returns the position of this loop in its group. */
   public int getIndex() {
     return index;
+  }
+
+  /** Returns for how long this loop has been working without catching up with its sockets. */
+  public long getBacklogMillis() {
+    long startMillis = backlogStartMillis;
+    return startMillis == NO_BACKLOG ? 0 : getNowMillis() - startMillis;
   }
 
   /** Discards {@code task} after the loop has stopped, which closed all of its sockets. */
@@ -286,6 +300,9 @@ public final class EventLoop implements Scheduler {
     /** Returns false once the loop has stopped and has no task left. */
     private boolean runTurn() throws IOException {
       selectSockets();
+      if (backlogStartMillis == NO_BACKLOG) {
+        backlogStartMillis = getNowMillis();
+      }
       int eventCount = 0;
       for (Iterator<SelectionKey> keys = selector.selectedKeys().iterator(); keys.hasNext(); ) {
         SelectionKey key = keys.next();
@@ -303,6 +320,9 @@ public final class EventLoop implements Scheduler {
         runTasks();
       }
       coalescer.recordEvents(eventCount, nowMillis);
+      if (eventCount < FULL_TURN_EVENT_COUNT) {
+        backlogStartMillis = NO_BACKLOG;
+      }
       synchronized (EventLoop.this) {
         return !stopped || !tasks.isEmpty();
       }
@@ -313,7 +333,7 @@ public final class EventLoop implements Scheduler {
       boolean coalescing = group.coalescesWakeUps() && coalescer.isBusy();
       synchronized (EventLoop.this) {
         boolean idle = tasks.isEmpty() && backgroundTasks.isEmpty() && !stopped;
-        endMillis = idle ? timers.findNextMillis() : AWAKE;
+        endMillis = idle && backlogStartMillis == NO_BACKLOG ? timers.findNextMillis() : AWAKE;
         sleepEndMillis = coalescing ? AWAKE : endMillis;
       }
       // An interrupt would end every later wait at once.

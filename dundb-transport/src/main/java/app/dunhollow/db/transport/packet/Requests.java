@@ -52,8 +52,32 @@ public final class Requests {
 
   /** Tells the dialer why {@code request} fails, unless that would amplify a forged packet. */
   public static void refuseRequest(PacketChannel channel, byte[] request, String reason) {
-    byte[] refusal = Response.newBuilder().setRefusal(reason).build().toByteArray();
-    if (channel.isSourceValidated() || refusal.length <= request.length) {
+    sendRefusal(channel, request.length, Response.newBuilder().setRefusal(reason));
+  }
+
+  /** Like {@link #refuseRequest}, for a request of {@code requestBytes} that should be repeated. */
+  public static void refuseOverload(PacketChannel channel, int requestBytes, int retryAfterMillis) {
+    sendRefusal(
+        channel,
+        requestBytes,
+        Response.newBuilder()
+            .setRefusal("The machine is overloaded; retry later")
+            .setRetryAfterMillis(retryAfterMillis));
+  }
+
+  /** Returns the delay that the refusal in {@code packet} asks for, or 0. */
+  public static long readRetryAfterMillis(byte[] packet) {
+    try {
+      return Integer.toUnsignedLong(Response.parseFrom(packet).getRetryAfterMillis());
+    } catch (InvalidProtocolBufferException e) {
+      return 0;
+    }
+  }
+
+  private static void sendRefusal(
+      PacketChannel channel, int requestBytes, Response.Builder response) {
+    byte[] refusal = response.build().toByteArray();
+    if (channel.isSourceValidated() || refusal.length <= requestBytes) {
       channel.sendPacket(refusal);
     }
   }

@@ -315,6 +315,7 @@ public final class ChannelSearch implements PacketListener {
                         ? MAX_RELAY_REFUSED_MICROS
                         : MAX_REFUSED_MICROS));
         policy.recordPacket(attempt.refusedMicros);
+        postponeRound(Requests.readRetryAfterMillis(packet));
         owner.onRefusal(attempt.address, refusal + ": address=" + attempt.address);
       }
     }
@@ -345,6 +346,16 @@ public final class ChannelSearch implements PacketListener {
                           && other.startMicros <= attempt.startMicros)) {
         owner.onRefusal(attempt.address, reason);
       }
+    }
+  }
+
+  /** An overloaded machine has answered, so no other protocol or repetition would help. */
+  private void postponeRound(long retryAfterMillis) {
+    if (retryAfterMillis > 0 && priority != null && policy.isForeground()) {
+      repeatTimer.cancel();
+      streamTimer.cancel();
+      parallelTimer.cancel();
+      roundTimer.moveTo(getNowMicros() + policy.drawRetryDelayMicros(retryAfterMillis));
     }
   }
 

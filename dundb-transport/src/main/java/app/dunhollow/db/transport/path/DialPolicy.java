@@ -44,6 +44,11 @@ public final class DialPolicy {
   private static final long LOW_PRIORITY_START_GAP_MICROS = 25_000;
 
   private static final long IDLE_ROUND_MICROS = 3_000_000;
+
+  /** A retry-after is not authenticated, so it must not stop a dial for long. */
+  private static final long MAX_RETRY_AFTER_MILLIS = 5_000;
+
+  private static final long MIN_RETRY_AFTER_MILLIS = 250;
   private static final int MAX_RACING_SEARCH_COUNT = 20;
   private static final int MAX_REMEMBERED_ADDRESSES = 1_024;
 
@@ -206,6 +211,14 @@ public final class DialPolicy {
             || searches.keySet().stream()
                 .anyMatch(
                     search -> search.isRegistration() && search.getAddresses().contains(relay)));
+  }
+
+  /** Returns between a half and the whole of {@code retryAfterMillis}, within limits. */
+  long drawRetryDelayMicros(long retryAfterMillis) {
+    long micros =
+        1_000
+            * Math.max(MIN_RETRY_AFTER_MILLIS, Math.min(retryAfterMillis, MAX_RETRY_AFTER_MILLIS));
+    return micros - environment.random().nextInt((int) micros / 2);
   }
 
   /** Returns when a new search may open TCP connections beside its datagrams. */

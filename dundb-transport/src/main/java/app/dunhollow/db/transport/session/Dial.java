@@ -11,6 +11,7 @@ import app.dunhollow.db.transport.path.DeadlineTimer;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 import app.dunhollow.db.transport.stream.MultiplexedStream;
 import app.dunhollow.db.transport.stream.PeerContext;
+import app.dunhollow.db.transport.wire.DialPurpose;
 import app.dunhollow.db.transport.wire.Segment;
 import app.dunhollow.db.transport.wire.StreamFrame;
 import com.google.protobuf.ByteString;
@@ -176,10 +177,22 @@ final class Dial implements ChannelSearch.Owner {
     boolean first =
         firstProbeMicros.putIfAbsent(channel, nowMicros) == null && search.isFirstRound();
     writer.setParallel(search.expectsParallelConnections(channel));
+    writer.setPurpose(getPurpose());
     writer.sendFlight(
         channel,
         createEarlyData(),
         first && !channel.isSourceValidated() ? countPaddedPackets() : 0);
+  }
+
+  private DialPurpose getPurpose() {
+    if (context.followsPeers().get()) {
+      return DialPurpose.DIAL_PURPOSE_FLEET;
+    }
+    return switch (getPriority()) {
+      case BULK -> DialPurpose.DIAL_PURPOSE_JOIN;
+      case HIGH, NORMAL -> DialPurpose.DIAL_PURPOSE_RECONNECT;
+      case LOW, IDLE -> DialPurpose.DIAL_PURPOSE_OPTIONAL;
+    };
   }
 
   /** The first answer may be three times as large as these packets. */

@@ -1,15 +1,16 @@
 package app.dunhollow.db.transport.session;
 
-import app.dunhollow.db.transport.packet.PacketChannel;
+import app.dunhollow.db.transport.wire.DialPurpose;
+import java.util.function.IntConsumer;
 
 /** Sheds handshakes before their key agreement, over UDP, TCP and relays alike. Thread-safe. */
 public interface HandshakeAdmission {
   /**
-   * Returns whether to compute the handshake of a complete first flight; otherwise the dialer gets
-   * a refusal. It runs on a network thread, for each packet that completes a flight, until it has
-   * admitted one. Nothing about {@code channel} is authenticated yet.
+   * Calls exactly one of {@code start} and {@code refuse}, now or later, on any thread. Neither
+   * blocks. The caller is a network thread that has received a complete first flight.
    *
-   * @param queueDelayMillis how long the oldest admitted handshake has waited
+   * @param refuse takes the milliseconds after which the dialer should retry
+   * @return whether {@code start} has already run
    */
-  boolean admitHandshake(PacketChannel channel, long queueDelayMillis);
+  boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse);
 }

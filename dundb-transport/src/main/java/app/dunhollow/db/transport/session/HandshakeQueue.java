@@ -24,7 +24,7 @@ public final class HandshakeQueue {
   private final Executor executor;
   private final Clock clock;
   private final Deque<Request> requests = new ArrayDeque<>();
-  private final int capacityBytes;
+
   private long availableBytes;
 
   /** The executor's tasks that have not taken a request yet; never fewer than the requests. */
@@ -33,12 +33,8 @@ public final class HandshakeQueue {
   public HandshakeQueue(Executor executor, Clock clock, int capacityBytes) {
     this.executor = executor;
     this.clock = clock;
-    this.capacityBytes = capacityBytes;
-    availableBytes = capacityBytes;
-  }
 
-  public synchronized int getRequestCount() {
-    return requests.size();
+    availableBytes = capacityBytes;
   }
 
   /** Returns how long the oldest request has waited. */
@@ -46,11 +42,6 @@ public final class HandshakeQueue {
     return requests.isEmpty()
         ? 0
         : clock.getMonotonicMillis() - requests.getFirst().arrivalMillis();
-  }
-
-  /** The other half is for the sockets that are accepted and have not sent their requests yet. */
-  public synchronized boolean isHalfFull() {
-    return availableBytes < capacityBytes / 2;
   }
 
   /**

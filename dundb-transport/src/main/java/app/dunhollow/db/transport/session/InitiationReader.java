@@ -37,6 +37,8 @@ final class InitiationReader {
    */
   private static final long MAX_SILENT_QUEUE_MILLIS = 10;
 
+  private static final int FULL_QUEUE_RETRY_MILLIS = 1_000;
+
   private static final byte[] QUEUED_NOTICE = {Response.QUEUED_FIELD_NUMBER << 3, 1};
 
   /** An authenticated first flight. The network can replay it. */
@@ -67,7 +69,11 @@ final class InitiationReader {
   /** A flight changes only within the map's {@code compute} methods. */
   private final Map<Long, Flight> queuedFlights = new ConcurrentHashMap<>();
 
-  private volatile @Nullable HandshakeAdmission admission;
+  private volatile HandshakeAdmission admission =
+      (purpose, start, refuse) -> {
+        start.run();
+        return true;
+      };
 
   InitiationReader(SessionContext context, HandshakeQueue queue, Consumer<Accepted> createSession) {
     this.context = context;
@@ -181,14 +187,9 @@ final class InitiationReader {
   /** Every handshake passes this method before its key agreement, whatever its protocol. */
   private void queueFlight(
       Flight flight, PacketChannel channel, byte[] packet, Initiation lastPart) {
-    long delayMillis = queue.getDelayMillis();
-    HandshakeAdmission controller = admission;
+
     if (context.acceptedSessions().getSessionCount() >= MAX_SESSION_COUNT) {
       Requests.refuseRequest(channel, packet, "The machine has too many sessions");
-      return;
-    }
-    if (controller != null && !controller.admitHandshake(channel, delayMillis)) {
-      refuseRequest(channel, packet, "The machine is overloaded; retry later");
       return;
     }
     long dialId = lastPart.getDialId();
@@ -200,13 +201,19 @@ final class InitiationReader {
       tryAddToStartedFlight(dialId, channel, packet.length);
       return;
     }
-    if (delayMillis > MAX_SILENT_QUEUE_MILLIS && !channel.isSourceValidated()) {
+    long delayMillis = queue.getDelayMillis();
+    boolean started =
+        admission.submitHandshake(
+            lastPart.getPurpose(),
+            () ->
+                queue.addHandshake(
+                    bytes.size(),
+                    () -> acceptFlight(lastPart, bytes, channel, packet),
+                    () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS)),
+            retryAfterMillis -> refuseOverload(dialId, retryAfterMillis));
+    if ((!started || delayMillis > MAX_SILENT_QUEUE_MILLIS) && !channel.isSourceValidated()) {
       channel.sendPacket(QUEUED_NOTICE);
     }
-    queue.addHandshake(
-        bytes.size(),
-        () -> acceptFlight(lastPart, bytes, channel, packet),
-        () -> refuseOverload(dialId, channel, packet));
   }
 
   private void acceptFlight(
@@ -252,14 +259,20 @@ final class InitiationReader {
   }
 
   /** The queue is shared with other readers, and calls this with its lock held. */
-  private void refuseOverload(long dialId, PacketChannel channel, byte[] packet) {
+  private void refuseOverload(long dialId, int retryAfterMillis) {
     context
         .getEnvironment()
         .scheduler()
         .execute(
             () -> {
-              queuedFlights.remove(dialId);
-              refuseRequest(channel, packet, "The handshake queue is full; retry later");
+              Flight flight = queuedFlights.remove(dialId);
+              if (flight != null) {
+                flight.bytesByChannel.forEach(
+                    (channel, byteCount) -> {
+                      Requests.refuseOverload(channel, byteCount, retryAfterMillis);
+                      channel.close();
+                    });
+              }
             });
   }
 

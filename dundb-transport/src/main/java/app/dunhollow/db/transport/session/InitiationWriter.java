@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.Requests;
+import app.dunhollow.db.transport.wire.DialPurpose;
 import app.dunhollow.db.transport.wire.FirstFlight;
 import app.dunhollow.db.transport.wire.Initiation;
 import app.dunhollow.db.transport.wire.Request;
@@ -24,7 +25,7 @@ final class InitiationWriter {
   static final int MAX_PART_COUNT = 12;
 
   /** The fields of a {@link Request} besides the part and the padding. */
-  private static final int PART_OVERHEAD_BYTES = 32;
+  private static final int PART_OVERHEAD_BYTES = 34;
 
   static final int PART_BYTES = PacketChannel.MAX_DATAGRAM_BYTES - PART_OVERHEAD_BYTES;
 
@@ -32,7 +33,9 @@ final class InitiationWriter {
   static final int MAX_EARLY_DATA_BYTES = MAX_PART_COUNT * PART_BYTES - 256;
 
   /** Allows an answer of one empty and one full-sized packet. */
-  private static final int MIN_PART_BYTES = 430;
+  private static final int MIN_PART_BYTES = 428;
+
+  private static final int PURPOSE_BYTES = 2;
 
   private final Handshaker.Initiation handshake;
   private final SymmetricKey earlyKey;
@@ -41,6 +44,7 @@ final class InitiationWriter {
   private ByteString flight = ByteString.EMPTY;
   private int revision;
   private boolean parallel;
+  private DialPurpose purpose = DialPurpose.DIAL_PURPOSE_RECONNECT;
 
   /** Throws {@link IOException} if {@code peer} is not a usable key. */
   InitiationWriter(Handshaker handshaker, MachineId peer, Random random) throws IOException {
@@ -61,6 +65,11 @@ final class InitiationWriter {
   /** Sets {@code Initiation.parallel} for later flights. */
   void setParallel(boolean newParallel) {
     parallel = newParallel;
+  }
+
+  /** Sets {@code Initiation.purpose} for later flights. */
+  void setPurpose(DialPurpose newPurpose) {
+    purpose = newPurpose;
   }
 
   /**
@@ -91,6 +100,9 @@ final class InitiationWriter {
   private byte[] createPacket(int index, int partCount, boolean padded) {
     ByteString part =
         flight.substring(index * PART_BYTES, Math.min(flight.size(), (index + 1) * PART_BYTES));
+    // The default purpose is omitted on the wire, and padding takes its bytes.
+    int omittedBytes = purpose == DialPurpose.DIAL_PURPOSE_RECONNECT ? PURPOSE_BYTES : 0;
+    int paddedBytes = (padded ? PART_BYTES : MIN_PART_BYTES) + omittedBytes;
     return Requests.createRequest()
         .setInitiation(
             Initiation.newBuilder()
@@ -99,9 +111,9 @@ final class InitiationWriter {
                 .setPartIndex(index)
                 .setPartCount(partCount)
                 .setParallel(parallel)
+                .setPurpose(purpose)
                 .setPart(part))
-        .setPadding(
-            Bytes.wrap(new byte[Math.max(0, (padded ? PART_BYTES : MIN_PART_BYTES) - part.size())]))
+        .setPadding(Bytes.wrap(new byte[Math.max(0, paddedBytes - part.size())]))
         .build()
         .toByteArray();
   }

@@ -83,7 +83,7 @@ final class ConnectionAcceptor implements PacketListener {
     if (accepted == null) {
       return false;
     }
-    if (!options.limit().allowsSocket(loopsBySocket.size())) {
+    if (loopsBySocket.size() >= options.maxSocketCount()) {
       TcpConnection.closeSocket(accepted);
       return true;
     }
@@ -131,12 +131,7 @@ final class ConnectionAcceptor implements PacketListener {
         LOG.warn("Cannot accept a connection: reason={}", e.toString());
         return acceptedCount;
       }
-      AcceptThrottle throttle = options.throttle();
-      if (throttle == null) {
-        resumeAccepting();
-      } else {
-        throttle.runWhenReady(loop, this::resumeAccepting);
-      }
+      resumeAccepting();
       return acceptedCount;
     }
 

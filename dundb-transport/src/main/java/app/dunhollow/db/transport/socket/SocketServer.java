@@ -14,24 +14,20 @@ import java.nio.channels.UnsupportedAddressTypeException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** A listening port that accepts packets over UDP, TCP and WebSocket. */
 public final class SocketServer implements AutoCloseable {
+
   private static final int BACKLOG = 8_192;
 
   /**
    * The limits of a port.
    *
-   * @param throttle null to accept every socket at once
+   * @param maxSocketCount further TCP connections are closed at once
    * @param sendBudget bounds the packets that wait for all accepted connections
    * @param usesAllLoops whether each event loop reads a UDP socket of its own, as on a host
    */
-  public record Options(
-      SocketLimit limit,
-      @Nullable AcceptThrottle throttle,
-      BufferBudget sendBudget,
-      boolean usesAllLoops) {}
+  public record Options(int maxSocketCount, BufferBudget sendBudget, boolean usesAllLoops) {}
 
   private final ConnectionAcceptor connections;
   private final List<DatagramServer> datagrams = new ArrayList<>();
@@ -52,14 +48,14 @@ public final class SocketServer implements AutoCloseable {
               + listenAddress
               + ": expected tcp:// or ws://; for wss://, terminate TLS in a reverse proxy");
     }
-    AcceptThrottle throttle = options.throttle();
+
     List<PortBinding> bindings;
     try {
       bindings =
           PortBinding.bindPort(
               List.of(InetAddress.getAllByName(location.host())),
               location.port(),
-              throttle == null ? BACKLOG : throttle.getBacklog(),
+              BACKLOG,
               options.usesAllLoops() ? loops.getLoopCount() : 1);
     } catch (UnknownHostException e) {
       throw new InvalidRequestException("Cannot listen on " + listenAddress + ": unknown host", e);

@@ -3,6 +3,8 @@ package app.dunhollow.db.transport.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.transport.packet.Protocol;
+import app.dunhollow.db.transport.wire.DialPurpose;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -16,7 +18,15 @@ class OverloadTest extends SlowLinkFixture {
   void admissionShedsBeforeASessionExistsAndTheDialerRetries(Protocol protocol) {
     selectProtocol(protocol);
     AtomicBoolean admitting = new AtomicBoolean();
-    server.network.setHandshakeAdmission((channel, queueDelayMillis) -> admitting.get());
+    server.network.setHandshakeAdmission(
+        (purpose, start, refuse) -> {
+          if (admitting.get()) {
+            start.run();
+          } else {
+            refuse.accept(1_000);
+          }
+          return admitting.get();
+        });
 
     RecordedStream opened = client.open(server);
     waitUntil(() -> !opened.dialFailures.isEmpty(), 10_000);
@@ -25,6 +35,31 @@ class OverloadTest extends SlowLinkFixture {
     assertThat(server.network.countSessions()).isZero();
     admitting.set(true);
     waitUntil(opened::isAnswered, 10_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void refusedDialerSendsNothingUntilItsRetryAfterAndThenNoPadding(Protocol protocol) {
+    selectProtocol(protocol);
+    virtualNetwork.setDefaultDelayMillis(25);
+    List<DialPurpose> purposes = new ArrayList<>();
+    server.network.setHandshakeAdmission(
+        (purpose, start, refuse) -> {
+          purposes.add(purpose);
+          scheduler.schedule(200, () -> refuse.accept(4_000));
+          return false;
+        });
+
+    RecordedStream opened = request(client);
+    waitUntil(() -> !opened.dialFailures.isEmpty(), 1_000);
+    scheduler.advanceTime(100);
+    long packetCount = getLink(client, server).getPacketCount();
+    scheduler.advanceTime(1_800);
+
+    assertThat(getLink(client, server).getPacketCount()).isEqualTo(packetCount);
+    assertThat(purposes).containsExactly(DialPurpose.DIAL_PURPOSE_JOIN);
+    waitUntil(() -> purposes.size() == 2, 2_500);
+    assertThat(getLink(client, server).getPacketCount()).isLessThanOrEqualTo(packetCount + 3);
   }
 
   @Test

@@ -178,7 +178,12 @@ final class HostSession implements StreamListener {
 
   @Override
   public void onDialFailed(String reason) {
-    if (!closed) {
+    if (closed) {
+      return;
+    }
+    if (member.device.ignoresBackoff) {
+      endSession(0);
+    } else {
       member.handleHostFailure();
     }
   }

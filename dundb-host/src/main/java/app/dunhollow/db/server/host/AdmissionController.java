@@ -1,0 +1,220 @@
+package app.dunhollow.db.server.host;
+
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.transport.session.HandshakeAdmission;
+import app.dunhollow.db.transport.wire.DialPurpose;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the work of devices starts, so that the queues of the host's threads stay short and
+ * started work finishes. Below the target delay, all work starts at once. Above it, work waits
+ * here, and leaves at the {@link AdmissionRate} in weighted fair order. Only handshakes are
+ * refused; flow control bounds what streams can queue. See journal/admission-control.md.
+ * Thread-safe.
+ */
+final class AdmissionController implements HandshakeAdmission, MeterBinder {
+  static final long TARGET_DELAY_MILLIS = 20;
+
+  /** Counts like the target delay. It is about a second of a gigabit link. */
+  static final long TARGET_UNSENT_BYTES = 128L << 20;
+
+  private static final long STEP_MILLIS = 2;
+
+  /** For this long after a refusal, the host is not ready. */
+  private static final long SHEDDING_MILLIS = 1_000;
+
+  private final Environment environment;
+  private final LoadSignals signals;
+  private final AdmissionRate rate = new AdmissionRate();
+  private final List<AdmissionQueue> queues =
+      Arrays.stream(WorkClass.values()).map(AdmissionQueue::new).toList();
+  private final LongAdder unlimitedCost = new LongAdder();
+
+  /** Whether work has to wait. A timer then runs every step. */
+  private volatile boolean limiting;
+
+  private volatile long stepMillis;
+  private volatile long sheddingEndMillis = Long.MIN_VALUE;
+  private double virtualTime;
+
+  AdmissionController(Environment environment, LoadSignals signals) {
+    this.environment = environment;
+    this.signals = signals;
+    stepMillis = getNowMillis();
+  }
+
+  /** Returns whether work is waiting for admission. */
+  boolean isLimiting() {
+    return limiting;
+  }
+
+  /** Returns whether a handshake has just been refused. */
+  boolean isShedding() {
+    return getNowMillis() < sheddingEndMillis;
+  }
+
+  /**
+   * Returns whether work of {@code cost} may start at once. Otherwise the caller passes it to
+   * {@link #queueWork}. A cost of 1 is about that of a handshake.
+   */
+  boolean tryAdmit(int cost) {
+    if (!limiting && getNowMillis() - stepMillis >= STEP_MILLIS) {
+      checkPressure();
+    }
+    if (limiting) {
+      return false;
+    }
+    unlimitedCost.add(cost);
+    return true;
+  }
+
+  /** Runs {@code action} later, on a timer's thread and without any lock of this controller. */
+  synchronized void queueWork(WorkClass workClass, int cost, Runnable action) {
+    prepareQueue(workClass).addStreamWork(cost, action);
+  }
+
+  @Override
+  public boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse) {
+    if (tryAdmit(AdmissionQueue.HANDSHAKE_COST)) {
+      start.run();
+      return true;
+    }
+    synchronized (this) {
+      prepareQueue(WorkClass.forPurpose(purpose)).addHandshake(getNowMillis(), start, refuse);
+    }
+    return false;
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    Gauge.builder("dundb.queue.delay.seconds", () -> signals.queueDelayMillis().getAsLong() / 1e3)
+        .description("How long the oldest task or packet has waited for a thread")
+        .register(registry);
+    Gauge.builder("dundb.unsent.bytes", signals.unsentBytes()::getAsLong)
+        .description("Messages and TCP packets that wait to be sent")
+        .register(registry);
+    for (AdmissionQueue queue : queues) {
+      Gauge.builder("dundb.admission.waiting", queue, this::countWaiting)
+          .description("Handshakes and streams that wait for admission")
+          .tag("class", queue.workClass.getLabel())
+          .register(registry);
+      FunctionCounter.builder("dundb.admission.refusals", queue, this::countRefusals)
+          .description("Handshakes that were refused for overload")
+          .tag("class", queue.workClass.getLabel())
+          .register(registry);
+    }
+  }
+
+  private synchronized double countWaiting(AdmissionQueue queue) {
+    return queue.getSize();
+  }
+
+  private synchronized double countRefusals(AdmissionQueue queue) {
+    return (double) queue.getRefusedCount();
+  }
+
+  private AdmissionQueue prepareQueue(WorkClass workClass) {
+    startLimiting();
+    AdmissionQueue queue = queues.get(workClass.ordinal());
+    queue.advanceVirtualTime(virtualTime);
+    return queue;
+  }
+
+  private void checkPressure() {
+    double pressure = measurePressure();
+    synchronized (this) {
+      if (!limiting) {
+        rate.recordUnlimitedStep(takeStepSeconds(), unlimitedCost.sumThenReset());
+        if (pressure >= 1) {
+          startLimiting();
+        }
+      }
+    }
+  }
+
+  private void startLimiting() {
+    if (!limiting) {
+      environment.scheduler().schedule(STEP_MILLIS, this::runStep);
+      limiting = true;
+    }
+  }
+
+  /** The next step is scheduled first, so that no failure can leave the work waiting. */
+  private void runStep() {
+    Cancellable nextStep = environment.scheduler().schedule(STEP_MILLIS, this::runStep);
+    double pressure = measurePressure();
+    List<Runnable> actions = new ArrayList<>();
+    synchronized (this) {
+      rate.recordLimitedStep(takeStepSeconds(), pressure);
+      AdmissionQueue queue = findNextQueue();
+      while (queue != null && rate.hasBudget()) {
+        virtualTime = queue.getVirtualTime();
+        rate.chargeCost(queue.takeWork(actions));
+        queue = findNextQueue();
+      }
+      refuseExpired(actions);
+      if (queue == null && pressure < 1) {
+        nextStep.cancel();
+        limiting = false;
+      }
+    }
+    for (Runnable action : actions) {
+      try {
+        action.run();
+      } catch (RuntimeException e) {
+        // The other actions belong to other devices.
+        LoggerFactory.getLogger(AdmissionController.class).error("Cannot start admitted work", e);
+      }
+    }
+  }
+
+  private void refuseExpired(List<Runnable> actions) {
+    boolean wasShedding = isShedding();
+    for (AdmissionQueue queue : queues) {
+      if (!wasShedding) {
+        queue.resetRetryAfter();
+      }
+      if (queue.takeExpired(stepMillis, actions)) {
+        sheddingEndMillis = stepMillis + SHEDDING_MILLIS;
+      }
+    }
+  }
+
+  private @Nullable AdmissionQueue findNextQueue() {
+    AdmissionQueue next = null;
+    for (AdmissionQueue queue : queues) {
+      if (queue.getSize() > 0 && (next == null || queue.getVirtualTime() < next.getVirtualTime())) {
+        next = queue;
+      }
+    }
+    return next;
+  }
+
+  private double takeStepSeconds() {
+    long previousMillis = stepMillis;
+    stepMillis = getNowMillis();
+    return (stepMillis - previousMillis) / 1e3;
+  }
+
+  /** Takes the locks of the transport and the workers, so the caller must hold none. */
+  private double measurePressure() {
+    return Math.max(
+        (double) signals.queueDelayMillis().getAsLong() / TARGET_DELAY_MILLIS,
+        (double) signals.unsentBytes().getAsLong() / TARGET_UNSENT_BYTES);
+  }
+
+  private long getNowMillis() {
+    return environment.clock().getMonotonicMillis();
+  }
+}

@@ -1,0 +1,135 @@
+package app.dunhollow.db.server.host;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Clock;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the events of one device stream, in order, until the {@link AdmissionController} lets them
+ * start. They then start together, so a busy device's commits share one pass. Thread-safe.
+ */
+final class AdmissionGate implements StreamListener {
+  /** Relative to a handshake. Each includes the work that it causes on the other owners. */
+  private static final int JOIN_COST = 16;
+
+  private static final int RECONNECT_COST = 1;
+  private static final int MESSAGE_COST = 3;
+
+  /** For this long, a joiner's requests for chunks and its first write count as its join. */
+  private static final long JOIN_MILLIS = 30_000;
+
+  private final AdmissionController controller;
+  private final Clock clock;
+  private long joinEndMillis = Long.MIN_VALUE;
+
+  /** Null until the stream is accepted. */
+  private @Nullable StreamListener listener;
+
+  /** Null unless this gate is in a queue of the controller. */
+  private @Nullable List<Consumer<StreamListener>> heldEvents;
+
+  private boolean hasHeldMessage;
+  private boolean abandoned;
+
+  AdmissionGate(AdmissionController controller, Clock clock) {
+    this.controller = controller;
+    this.clock = clock;
+  }
+
+  /** Calls {@code accept} once the stream is admitted, unless its device has given up by then. */
+  synchronized void openStream(boolean join, Supplier<StreamListener> accept) {
+    if (join) {
+      markJoining();
+    }
+    int cost = join ? JOIN_COST : RECONNECT_COST;
+    if (controller.tryAdmit(cost)) {
+      listener = accept.get();
+    } else {
+      heldEvents = new ArrayList<>(0);
+      controller.queueWork(
+          join ? WorkClass.JOIN : WorkClass.RECONNECT, cost, () -> acceptHeldStream(accept));
+    }
+  }
+
+  synchronized void markJoining() {
+    joinEndMillis = clock.getMonotonicMillis() + JOIN_MILLIS;
+  }
+
+  @Override
+  public synchronized void onMessage(ByteString message) {
+    if (heldEvents == null && !controller.tryAdmit(MESSAGE_COST)) {
+      heldEvents = new ArrayList<>(2);
+      controller.queueWork(
+          clock.getMonotonicMillis() < joinEndMillis ? WorkClass.JOIN : WorkClass.ESTABLISHED,
+          MESSAGE_COST,
+          this::releaseEvents);
+    }
+    hasHeldMessage = true;
+    deliverEvent(target -> target.onMessage(message));
+  }
+
+  /** A stream with further messages still starts, because those may be its device's last writes. */
+  @Override
+  public synchronized void onClose(String reason) {
+    abandoned = listener == null && !hasHeldMessage;
+    deliverEvent(target -> target.onClose(reason));
+  }
+
+  @Override
+  public void onConnected() {
+    deliverEvent(StreamListener::onConnected);
+  }
+
+  @Override
+  public void onConfirmed() {
+    deliverEvent(StreamListener::onConfirmed);
+  }
+
+  @Override
+  public void onDialFailed(String reason) {
+    deliverEvent(target -> target.onDialFailed(reason));
+  }
+
+  @Override
+  public void onWritable() {
+    deliverEvent(StreamListener::onWritable);
+  }
+
+  @Override
+  public void onStallChanged(boolean stalled) {
+    deliverEvent(target -> target.onStallChanged(stalled));
+  }
+
+  @Override
+  public void onSuspicionChanged(boolean suspected) {
+    deliverEvent(target -> target.onSuspicionChanged(suspected));
+  }
+
+  private synchronized void deliverEvent(Consumer<StreamListener> event) {
+    if (heldEvents != null) {
+      heldEvents.add(event);
+    } else {
+      event.accept(requireNonNull(listener));
+    }
+  }
+
+  private synchronized void acceptHeldStream(Supplier<StreamListener> accept) {
+    if (!abandoned) {
+      listener = accept.get();
+      releaseEvents();
+    }
+  }
+
+  private synchronized void releaseEvents() {
+    List<Consumer<StreamListener>> events = requireNonNull(heldEvents);
+    heldEvents = null;
+    events.forEach(this::deliverEvent);
+  }
+}

@@ -1,0 +1,14 @@
+package app.dunhollow.db.server.host;
+
+import java.util.function.LongSupplier;
+
+/**
+ * What an {@link AdmissionController} measures. Both suppliers are thread-safe, and do not block.
+ *
+ * @param queueDelayMillis how long the oldest task or packet has waited for a thread
+ * @param unsentBytes the messages that wait for the network
+ */
+public record LoadSignals(LongSupplier queueDelayMillis, LongSupplier unsentBytes) {
+  /** The signals of a host whose tasks take no time. */
+  public static final LoadSignals IDLE = new LoadSignals(() -> 0, () -> 0);
+}
