@@ -19,12 +19,14 @@ record Event(
     int seconds,
     List<Integer> hostIndexes,
     double cores,
-    double lossPercent) {
+    double lossPercent,
+    int fsyncMillis) {
   /** See {@link EventRunner} for what each does. */
   enum Kind {
     KILL,
     PAUSE,
     SLOW,
+    FSYNC,
     ERASE,
     UPGRADE,
     ADD,
@@ -63,7 +65,8 @@ record Event(
                 ? List.of()
                 : Arrays.stream(hosts.split("\\+", -1)).map(Integer::valueOf).toList(),
             kind == Kind.SLOW ? settings.takeDecimal("cores", 0) : 0,
-            kind == Kind.CUT ? settings.takeDecimal("loss-percent", 100) : 0);
+            kind == Kind.CUT ? settings.takeDecimal("loss-percent", 100) : 0,
+            kind == Kind.FSYNC ? settings.takeCount("delay-ms", 500) : 0);
     settings.checkAllTaken();
     if (kind == Kind.SLOW && event.cores == 0) {
       throw new IllegalArgumentException("kind=slow requires cores above 0");

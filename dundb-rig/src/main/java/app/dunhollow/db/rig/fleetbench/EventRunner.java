@@ -96,6 +96,12 @@ record EventRunner(HostProcesses hosts, LoadGenerator generator, long startNanos
             CpuQuota.limitProcess(process, event.cores(), endNanos);
             yield "";
           }
+          case FSYNC -> {
+            hosts.getFsyncDelay().setDelayMillis(host.index(), event.fsyncMillis());
+            Tasks.sleepUntil(endNanos);
+            hosts.getFsyncDelay().setDelayMillis(host.index(), 0);
+            yield "";
+          }
           case ADD, DRAIN -> describeDuration("settled", () -> hosts.awaitSettled(SETTLE_TIMEOUT));
           case HEAP -> "live heap " + host.measureLiveHeapBytes() / 1024 + " KiB";
           case CUT, EXTERNAL -> "";
@@ -112,6 +118,8 @@ record EventRunner(HostProcesses hosts, LoadGenerator generator, long startNanos
               host.process().start();
               return true;
             });
+    long startBytes = host.measureStoredBytes();
+    long readyNanos = System.nanoTime();
     String repaired =
         describeDuration(
             "repaired",
@@ -123,7 +131,14 @@ record EventRunner(HostProcesses hosts, LoadGenerator generator, long startNanos
                       Measurements.HostState state = host.readState(0);
                       return state != null && state.pendingRepairCount() == 0;
                     }));
-    return ready + ", then " + repaired;
+    double megabytes = Math.max(0, host.measureStoredBytes() - startBytes) / 1e6;
+    return String.format(
+        Locale.ROOT,
+        "%s, then %s; its tables grew by %.0f MB, or %.1f MB/s",
+        ready,
+        repaired,
+        megabytes,
+        megabytes * 1e9 / (System.nanoTime() - readyNanos));
   }
 
   private static String describeDuration(String state, BooleanSupplier awaitState) {

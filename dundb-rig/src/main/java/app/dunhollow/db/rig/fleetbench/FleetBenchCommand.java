@@ -52,7 +52,7 @@ public final class FleetBenchCommand implements Callable<Integer> {
       converter = EventConverter.class,
       description = {
         "Repeatable: kind=KIND,at=SECOND[,seconds=N][,hosts=0+3|all]. KIND is kill, pause,"
-            + " slow (with cores=X), erase, upgrade, add, drain, heap, cut (with"
+            + " slow (with cores=X), fsync (with delay-ms=N), erase, upgrade, add, drain, heap, cut (with"
             + " loss-percent=X) or external."
       })
   List<Event> events = new ArrayList<>();
@@ -85,6 +85,9 @@ public final class FleetBenchCommand implements Callable<Integer> {
     try (LocalCluster cluster = LocalCluster.createTemporary(hostOptions.dataDirectory);
         LoadGenerator generator = new LoadGenerator(machine, population, hostOptions.hostCount)) {
       HostProcesses hosts = new HostProcesses(cluster, machine, hostOptions, population.seed);
+      if (Event.countEvents(events, Event.Kind.FSYNC) > 0) {
+        hosts.enableFsyncDelays();
+      }
       HostDisks disks = new HostDisks(hosts, population.seed);
       timeStep("dormant groups", () -> disks.writeDormantGroups(hostOptions.dormantGroupCount));
       timeStep(

@@ -9,6 +9,7 @@ import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One host under test, on Linux. */
@@ -30,6 +31,18 @@ record HostProcess(int index, ChildProcess process, Path dataDirectory, String m
           parseNumber(metrics, "dundb_groups_pending_repair "));
     } catch (IOException e) {
       return null;
+    }
+  }
+
+  /** Returns the size of the table and blob files, so that no record counts in the log too. */
+  long measureStoredBytes() {
+    try (Stream<Path> files = Files.list(dataDirectory.resolve("groups"))) {
+      return files
+          .filter(file -> file.toString().endsWith(".sst") || file.toString().endsWith(".blob"))
+          .mapToLong(file -> file.toFile().length())
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,5 +1,7 @@
 package app.dunhollow.db.rig.fleetbench;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Environment;
@@ -18,6 +20,7 @@ import app.dunhollow.db.server.host.OfflineStorage;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The fleet under test, and those of its hosts that run on this machine. Thread-safe. */
 final class HostProcesses {
@@ -50,6 +54,8 @@ final class HostProcesses {
 
   /** Gives the same keys on all machines of a run. */
   private final Random keyRandom;
+
+  private volatile @Nullable FsyncDelay fsyncDelay;
 
   /** Creates the fleet's keys and its first list, and starts nothing. */
   HostProcesses(LocalCluster cluster, MachineOptions machine, HostOptions options, long seed)
@@ -111,6 +117,15 @@ final class HostProcesses {
         cluster.getDirectory().resolve(name));
   }
 
+  /** Call it before any host starts. */
+  void enableFsyncDelays() throws IOException {
+    fsyncDelay = new FsyncDelay(cluster.getDirectory());
+  }
+
+  FsyncDelay getFsyncDelay() {
+    return requireNonNull(fsyncDelay);
+  }
+
   /** Starts the host if it belongs to this machine, and returns when it is ready. */
   void startHost(int index) {
     if (!machine.runsHost(index)) {
@@ -118,10 +133,16 @@ final class HostProcesses {
     }
     String name = getHostName(index);
     String metricsAddress = cluster.allocateAddress();
+    List<String> prefix = new ArrayList<>();
     if (!options.cpuLists.isEmpty()) {
-      cluster.setCommandPrefix(
-          name, List.of("taskset", "-c", options.cpuLists.get(index % options.cpuLists.size())));
+      prefix.addAll(
+          List.of("taskset", "-c", options.cpuLists.get(index % options.cpuLists.size())));
     }
+    FsyncDelay delay = fsyncDelay;
+    if (delay != null) {
+      prefix.addAll(delay.getCommandPrefix(index));
+    }
+    cluster.setCommandPrefix(name, prefix);
     if (options.buildDirectory != null) {
       cluster.setBuild(name, Build.findInCheckout(options.buildDirectory), List.of());
     }
