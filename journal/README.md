@@ -91,6 +91,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [What a host spends its CPU on](fleet-capacity.md)
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Admission control](admission-control.md)
+- [Failover between hosts](host-failover.md)
 - [Repair and rebalancing without a master](fleet-repair.md)
 - [Zones](zones.md)
 - [Placement, and comparing millions of groups](bucket-digests.md)

@@ -12,6 +12,8 @@ public enum DialPriority {
    * answer of 48 KB.
    */
   HIGH,
+  /** Like {@link #NORMAL}, for a joiner's further donor. An overloaded host counts it as a join. */
+  STANDBY,
   /** About one attempt a second. The first allows an answer of 14 KB. */
   NORMAL,
   /** Like {@link #NORMAL} for a few peers. Many such peers share one rate of attempts. */

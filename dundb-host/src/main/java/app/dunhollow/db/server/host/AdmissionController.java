@@ -1,5 +1,7 @@
 package app.dunhollow.db.server.host;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.transport.session.HandshakeAdmission;
@@ -9,9 +11,11 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -24,22 +28,32 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class AdmissionController implements HandshakeAdmission, MeterBinder {
-  static final long TARGET_DELAY_MILLIS = 20;
+  static final long TARGET_DELAY_MILLIS = 50;
 
   /** Counts like the target delay. It is about a second of a gigabit link. */
   static final long TARGET_UNSENT_BYTES = 128L << 20;
+
+  /**
+   * Optional handshakes never wait. A host that returns is dialed by all devices of its groups, and
+   * takes them back at this rate.
+   */
+  static final int OPTIONAL_HANDSHAKES_PER_SECOND = 250;
 
   private static final long STEP_MILLIS = 2;
 
   /** For this long after a refusal, the host is not ready. */
   private static final long SHEDDING_MILLIS = 1_000;
 
+  private static final String REFUSALS_NAME = "dundb.admission.refusals";
+  private static final String REFUSALS_DESCRIPTION = "Handshakes that were refused for overload";
+
   private final Environment environment;
   private final LoadSignals signals;
+  private final BooleanSupplier suspended;
   private final AdmissionRate rate = new AdmissionRate();
-  private final List<AdmissionQueue> queues =
-      Arrays.stream(WorkClass.values()).map(AdmissionQueue::new).toList();
+  private final Map<WorkClass, AdmissionQueue> queues = new EnumMap<>(WorkClass.class);
   private final LongAdder unlimitedCost = new LongAdder();
+  private final LongAdder optionalRefusalCount = new LongAdder();
 
   /** Whether work has to wait. A timer then runs every step. */
   private volatile boolean limiting;
@@ -48,9 +62,17 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private volatile long sheddingEndMillis = Long.MIN_VALUE;
   private double virtualTime;
 
-  AdmissionController(Environment environment, LoadSignals signals) {
+  /** When the optional handshakes so far would have ended, had they arrived at their rate. */
+  private long optionalEndMillis = Long.MIN_VALUE;
+
+  /** While {@code suspended}, only other hosts are admitted. */
+  AdmissionController(Environment environment, LoadSignals signals, BooleanSupplier suspended) {
+    this.suspended = suspended;
     this.environment = environment;
     this.signals = signals;
+    for (WorkClass workClass : WorkClass.values()) {
+      queues.put(workClass, new AdmissionQueue(workClass));
+    }
     stepMillis = getNowMillis();
   }
 
@@ -86,6 +108,10 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
 
   @Override
   public boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse) {
+    if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL && !tryReserveOptionalHandshake()) {
+      refuse.accept(AdmissionQueue.MAX_RETRY_AFTER_MILLIS);
+      return true;
+    }
     if (tryAdmit(AdmissionQueue.HANDSHAKE_COST)) {
       start.run();
       return true;
@@ -104,16 +130,31 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     Gauge.builder("dundb.unsent.bytes", signals.unsentBytes()::getAsLong)
         .description("Messages and TCP packets that wait to be sent")
         .register(registry);
-    for (AdmissionQueue queue : queues) {
+    FunctionCounter.builder(REFUSALS_NAME, optionalRefusalCount, LongAdder::sum)
+        .description(REFUSALS_DESCRIPTION)
+        .tag("class", "optional")
+        .register(registry);
+    for (AdmissionQueue queue : queues.values()) {
       Gauge.builder("dundb.admission.waiting", queue, this::countWaiting)
           .description("Handshakes and streams that wait for admission")
           .tag("class", queue.workClass.getLabel())
           .register(registry);
-      FunctionCounter.builder("dundb.admission.refusals", queue, this::countRefusals)
-          .description("Handshakes that were refused for overload")
+      FunctionCounter.builder(REFUSALS_NAME, queue, this::countRefusals)
+          .description(REFUSALS_DESCRIPTION)
           .tag("class", queue.workClass.getLabel())
           .register(registry);
     }
+  }
+
+  private synchronized boolean tryReserveOptionalHandshake() {
+    long nowMillis = getNowMillis();
+    if (limiting || optionalEndMillis >= nowMillis + 1_000) {
+      optionalRefusalCount.increment();
+      return false;
+    }
+    optionalEndMillis =
+        Math.max(optionalEndMillis, nowMillis) + 1_000 / OPTIONAL_HANDSHAKES_PER_SECOND;
+    return true;
   }
 
   private synchronized double countWaiting(AdmissionQueue queue) {
@@ -126,19 +167,19 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
 
   private AdmissionQueue prepareQueue(WorkClass workClass) {
     startLimiting();
-    AdmissionQueue queue = queues.get(workClass.ordinal());
+    AdmissionQueue queue = requireNonNull(queues.get(workClass));
     queue.advanceVirtualTime(virtualTime);
     return queue;
   }
 
   private void checkPressure() {
-    double pressure = measurePressure();
+    boolean mustWait = measurePressure() >= 1 || suspended.getAsBoolean();
     synchronized (this) {
       if (!limiting) {
-        rate.recordUnlimitedStep(takeStepSeconds(), unlimitedCost.sumThenReset());
-        if (pressure >= 1) {
+        if (mustWait) {
           startLimiting();
         }
+        rate.recordUnlimitedStep(takeStepSeconds(), unlimitedCost.sumThenReset());
       }
     }
   }
@@ -154,17 +195,19 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private void runStep() {
     Cancellable nextStep = environment.scheduler().schedule(STEP_MILLIS, this::runStep);
     double pressure = measurePressure();
+    boolean onlyFleet = suspended.getAsBoolean();
     List<Runnable> actions = new ArrayList<>();
     synchronized (this) {
-      rate.recordLimitedStep(takeStepSeconds(), pressure);
-      AdmissionQueue queue = findNextQueue();
+      // Idle threads say nothing about the rate while admission is suspended.
+      rate.recordLimitedStep(takeStepSeconds(), onlyFleet ? 1 : pressure);
+      AdmissionQueue queue = findNextQueue(onlyFleet);
       while (queue != null && rate.hasBudget()) {
         virtualTime = queue.getVirtualTime();
-        rate.chargeCost(queue.takeWork(actions));
-        queue = findNextQueue();
+        rate.chargeCost(queue.takeWork(stepMillis, actions));
+        queue = findNextQueue(onlyFleet);
       }
       refuseExpired(actions);
-      if (queue == null && pressure < 1) {
+      if (queue == null && pressure < 1 && !onlyFleet) {
         nextStep.cancel();
         limiting = false;
       }
@@ -181,7 +224,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
 
   private void refuseExpired(List<Runnable> actions) {
     boolean wasShedding = isShedding();
-    for (AdmissionQueue queue : queues) {
+    for (AdmissionQueue queue : queues.values()) {
       if (!wasShedding) {
         queue.resetRetryAfter();
       }
@@ -191,10 +234,12 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     }
   }
 
-  private @Nullable AdmissionQueue findNextQueue() {
+  private @Nullable AdmissionQueue findNextQueue(boolean onlyFleet) {
     AdmissionQueue next = null;
-    for (AdmissionQueue queue : queues) {
-      if (queue.getSize() > 0 && (next == null || queue.getVirtualTime() < next.getVirtualTime())) {
+    for (AdmissionQueue queue : queues.values()) {
+      if (queue.getSize() > 0
+          && (!onlyFleet || queue.workClass == WorkClass.FLEET)
+          && (next == null || queue.getVirtualTime() < next.getVirtualTime())) {
         next = queue;
       }
     }

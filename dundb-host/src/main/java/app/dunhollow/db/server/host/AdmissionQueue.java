@@ -8,12 +8,13 @@ import java.util.function.IntConsumer;
 
 /**
  * The waiting work of one {@link WorkClass}. Work on streams goes first, oldest first, because
- * their handshakes are already paid for. Handshakes go newest first, so an admitted one has hardly
- * waited, and the others are refused before their dialers give up.
+ * their handshakes are already paid for. Handshakes go oldest first too, until one expires. Then
+ * the newest goes first, so an admitted one has hardly waited, and the others are refused before
+ * their dialers give up.
  */
 final class AdmissionQueue {
-  /** Below the 300 ms after which a joiner dials the next host. */
-  static final long MAX_HANDSHAKE_WAIT_MILLIS = 200;
+  /** For this long after a refusal, the newest handshake goes first. */
+  private static final long NEWEST_FIRST_MILLIS = 300;
 
   static final int HANDSHAKE_COST = 1;
   static final int MIN_RETRY_AFTER_MILLIS = 700;
@@ -37,6 +38,7 @@ final class AdmissionQueue {
 
   private double refusedShare;
   private long refusedCount;
+  private long newestFirstEndMillis = Long.MIN_VALUE;
 
   AdmissionQueue(WorkClass workClass) {
     this.workClass = workClass;
@@ -68,10 +70,12 @@ final class AdmissionQueue {
   }
 
   /** Moves the next work, which must exist, to {@code actions}, and returns its cost. */
-  int takeWork(List<Runnable> actions) {
+  int takeWork(long nowMillis, List<Runnable> actions) {
     StreamWork work = streamWork.poll();
     if (work == null) {
-      work = new StreamWork(HANDSHAKE_COST, handshakes.removeLast().start());
+      Handshake handshake =
+          nowMillis < newestFirstEndMillis ? handshakes.removeLast() : handshakes.removeFirst();
+      work = new StreamWork(HANDSHAKE_COST, handshake.start());
       refusedShare -= refusedShare / AVERAGED_HANDSHAKE_COUNT;
     }
     actions.add(work.action());
@@ -83,12 +87,13 @@ final class AdmissionQueue {
   boolean takeExpired(long nowMillis, List<Runnable> actions) {
     long previousCount = refusedCount;
     while (!handshakes.isEmpty()
-        && nowMillis - handshakes.getFirst().arrivalMillis() >= MAX_HANDSHAKE_WAIT_MILLIS) {
+        && nowMillis - handshakes.getFirst().arrivalMillis() >= workClass.maxWaitMillis) {
       IntConsumer refuse = handshakes.removeFirst().refuse();
       int retryAfterMillis = computeRetryAfterMillis();
       actions.add(() -> refuse.accept(retryAfterMillis));
       refusedShare += (1 - refusedShare) / AVERAGED_HANDSHAKE_COUNT;
       refusedCount++;
+      newestFirstEndMillis = nowMillis + NEWEST_FIRST_MILLIS;
     }
     return refusedCount > previousCount;
   }

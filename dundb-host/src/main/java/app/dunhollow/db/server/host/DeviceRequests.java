@@ -33,6 +33,11 @@ final class DeviceRequests implements MeterBinder {
 
   private static final long SLOW_ANSWER_EXPIRY_MILLIS = 100;
 
+  /** A busy host always has some slow answers, so only a larger share of them counts as load. */
+  private static final double MAX_SLOW_SHARE = 0.1;
+
+  private static final double AVERAGED_ANSWER_COUNT = 32;
+
   private final Clock clock;
   private final AdmissionController controller;
   private final PeerNetwork.StreamAcceptor groups;
@@ -40,6 +45,7 @@ final class DeviceRequests implements MeterBinder {
   private final AtomicInteger requestCount = new AtomicInteger();
   private volatile RequestMeters meters = new RequestMeters(new SimpleMeterRegistry());
   private volatile long loadExpiryMillis = Long.MIN_VALUE;
+  private double slowShare;
 
   /** A group that {@code isAwaitingRepair} waits for its own copy, which is no sign of load. */
   DeviceRequests(
@@ -53,7 +59,7 @@ final class DeviceRequests implements MeterBinder {
     this.isAwaitingRepair = isAwaitingRepair;
   }
 
-  /** Returns whether a device has just had a slow answer, or is waiting for admission. */
+  /** Returns whether devices have just had slow answers, or are waiting for admission. */
   boolean isUnderLoad() {
     return clock.getMonotonicMillis() < loadExpiryMillis || controller.isLimiting();
   }
@@ -84,6 +90,13 @@ final class DeviceRequests implements MeterBinder {
           return groups.acceptStream(request, openingMessage);
         });
     return gate;
+  }
+
+  private synchronized void recordFirstAnswer(boolean slow, long nowMillis) {
+    slowShare += ((slow ? 1 : 0) - slowShare) / AVERAGED_ANSWER_COUNT;
+    if (slow && slowShare > MAX_SLOW_SHARE) {
+      loadExpiryMillis = nowMillis + SLOW_ANSWER_EXPIRY_MILLIS;
+    }
   }
 
   /** Accepts a stream that belongs to no single group, with the priority of a reconnect. */
@@ -137,8 +150,8 @@ final class DeviceRequests implements MeterBinder {
     public void sendMessage(ByteString message) {
       if (!established) {
         long nowMillis = clock.getMonotonicMillis();
-        if (releaseCount() && !awaitingRepair && nowMillis - startMillis > SLOW_ANSWER_MILLIS) {
-          loadExpiryMillis = nowMillis + SLOW_ANSWER_EXPIRY_MILLIS;
+        if (releaseCount() && !awaitingRepair) {
+          recordFirstAnswer(nowMillis - startMillis > SLOW_ANSWER_MILLIS, nowMillis);
         }
         recordAnswer(readKind(message), nowMillis - startMillis);
       }

@@ -21,6 +21,9 @@ import java.util.function.Consumer;
 
 /** Answers the calls of other hosts and of the operator. See docs/format-fleet.md. */
 final class FleetCallServer implements PeerNetwork.StreamAcceptor {
+  /** After a pause, a peer cannot send its summaries before it knows this host's new instance. */
+  private static final long REVALIDATION_POLL_MILLIS = 50;
+
   private final MaintenanceContext context;
   private final Maintenance maintenance;
 
@@ -35,9 +38,11 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     if (request == null) {
       stream.close();
     } else if (request.getLongPoll()) {
-      context
-          .executor()
-          .schedule(FleetPeers.POLL_INTERVAL_MILLIS, () -> serveCall(stream, request));
+      long delayMillis =
+          context.policy().isRevalidating()
+              ? REVALIDATION_POLL_MILLIS
+              : FleetPeers.POLL_INTERVAL_MILLIS;
+      context.executor().schedule(delayMillis, () -> serveCall(stream, request));
     } else {
       context.executor().execute(() -> serveCall(stream, request));
     }

@@ -25,12 +25,16 @@ import org.jspecify.annotations.Nullable;
 final class FleetPolicy implements HostPolicy {
   private static final long COMPARISON_TIMEOUT_MILLIS = 30_000;
 
+  /** Shorter than the time after which a device leaves an upstream that confirms nothing. */
+  static final long MAX_REVALIDATION_MILLIS = 1_200;
+
   private volatile HostList hostList;
 
   private final Environment environment;
   private final PauseDetector pauseDetector;
   private final FleetClock fleetClock;
   private volatile HostEpoch epoch;
+  private volatile long revalidationEndMillis = Long.MIN_VALUE;
 
   /** The hosts whose latest poll failed. */
   private final Set<MachineId> unreachableHosts = ConcurrentHashMap.newKeySet();
@@ -80,12 +84,27 @@ final class FleetPolicy implements HostPolicy {
 
   /** What was known about the other hosts before a pause is void, as after a restart. */
   private void beginEpoch() {
+    revalidationEndMillis = environment.clock().getMonotonicMillis() + MAX_REVALIDATION_MILLIS;
     fleetClock.discardTimes();
     unreachableHosts.clear();
     reachedHosts.clear();
     comparisonDeadlines.clear();
     comparedHosts.clear();
     epoch = new HostEpoch(environment.random().nextLong());
+  }
+
+  /**
+   * Returns whether this host has just been paused, and is still comparing its groups with the
+   * other hosts. Meanwhile it should not touch a group, which would have to close its streams.
+   */
+  boolean isRevalidating() {
+    pauseDetector.checkClock();
+    if (environment.clock().getMonotonicMillis() >= revalidationEndMillis) {
+      return false;
+    }
+    int peerCount = hostList.getHostCount() - 1;
+    return comparedHosts.size() + unreachableHosts.size() < peerCount
+        || reachedHosts.size() + unreachableHosts.size() < peerCount;
   }
 
   void setHostList(HostList newList) {

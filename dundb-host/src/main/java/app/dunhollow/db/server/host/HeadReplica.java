@@ -133,13 +133,16 @@ final class HeadReplica {
   }
 
   /**
-   * Returns whether the sessions may continue here. Closes them after a pause, as the engine does.
+   * Returns whether the sessions may continue here. After a pause it closes them, unless the
+   * summaries of the other hosts have shown that the group has missed nothing.
    */
   boolean canContinue() {
     HostEpoch present = policy.getEpoch();
     if (!present.equals(epoch)) {
       epoch = present;
-      sessions.forEach(this::closeSession);
+      if (!sessions.isEmpty() && !hasCaughtUp()) {
+        sessions.forEach(this::closeSession);
+      }
     }
     return sessions.isEmpty() || (hasPresentOwners() && isFleetInSync());
   }

@@ -26,7 +26,7 @@ public final class HostService implements MeterBinder {
   private final FleetPolicy policy;
 
   private final HostedGroups groups;
-  
+
   private final StartupGate startupGate;
   private final AdmissionController admission;
   private final DeviceRequests requests;
@@ -74,8 +74,7 @@ public final class HostService implements MeterBinder {
             policy,
             storage::getStore,
             new GroupCommitter(storage, writer, machine.environment().clock()));
-    
-    admission = new AdmissionController(machine.environment(), signals);
+    admission = new AdmissionController(machine.environment(), signals, policy::isRevalidating);
     requests =
         new DeviceRequests(
             machine.environment().clock(), admission, groups, policy::isAwaitingRepair);
@@ -158,7 +157,7 @@ public final class HostService implements MeterBinder {
         // It continues work that the fleet has already admitted.
         return groups.acceptStream(stream, openingMessage);
       }
-      
+
       releases.countStream(openingMessage);
       return startupGate.acceptStream(stream, openingMessage);
     }

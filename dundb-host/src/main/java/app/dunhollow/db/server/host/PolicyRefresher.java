@@ -34,7 +34,8 @@ final class PolicyRefresher {
   private void runStep() {
     boolean underLoad = context.underLoad().getAsBoolean() || context.peers().isAnyPeerUnderLoad();
     Iterator<GroupId> groupIds = pendingGroupIds.iterator();
-    for (int count = underLoad ? 1 : GROUPS_PER_STEP; count > 0 && groupIds.hasNext(); count--) {
+    int stepCount = context.policy().isRevalidating() ? 0 : underLoad ? 1 : GROUPS_PER_STEP;
+    for (int count = stepCount; count > 0 && groupIds.hasNext(); count--) {
       context.groups().refreshPolicy(groupIds.next());
       groupIds.remove();
     }

@@ -6,18 +6,22 @@ import java.util.Locale;
 /** The kinds of work among which an overloaded host divides its capacity, by their weights. */
 enum WorkClass {
   /** Handshakes of other hosts. Their streams never wait. */
-  FLEET(64),
+  FLEET(64, 400),
   /** Messages on the open streams of devices. */
-  ESTABLISHED(16),
-  JOIN(16),
-  /** Also the watch requests for dormant groups. */
-  RECONNECT(4),
-  /** Handshakes of devices that already sync with another host. */
-  OPTIONAL(1);
+  ESTABLISHED(16, 0),
+  JOIN(16, 200),
+  /** Also the new streams of every session, unless they are joins. */
+  RECONNECT(4, 300),
+  /** Handshakes of devices that prefer another host, or only watch dormant groups. */
+  FAILOVER(1, 300);
 
   final int weight;
 
-  WorkClass(int weight) {
+  /** A handshake is refused after this time, shortly before its device would dial another host. */
+  final int maxWaitMillis;
+
+  WorkClass(int weight, int maxWaitMillis) {
+    this.maxWaitMillis = maxWaitMillis;
     this.weight = weight;
   }
 
@@ -25,7 +29,7 @@ enum WorkClass {
     return switch (purpose) {
       case DIAL_PURPOSE_FLEET -> FLEET;
       case DIAL_PURPOSE_JOIN -> JOIN;
-      case DIAL_PURPOSE_OPTIONAL -> OPTIONAL;
+      case DIAL_PURPOSE_FAILOVER, DIAL_PURPOSE_OPTIONAL -> FAILOVER;
       case DIAL_PURPOSE_RECONNECT, UNRECOGNIZED -> RECONNECT;
     };
   }

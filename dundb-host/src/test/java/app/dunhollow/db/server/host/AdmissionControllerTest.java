@@ -29,7 +29,8 @@ class AdmissionControllerTest {
   private final AdmissionController controller =
       new AdmissionController(
           new Environment(scheduler, random, scheduler),
-          new LoadSignals(() -> backlogCost / costPerMilli, () -> unsentBytes));
+          new LoadSignals(() -> backlogCost / costPerMilli, () -> unsentBytes),
+          () -> false);
 
   @Test
   void workBelowTheCapacityNeverWaits() {

@@ -179,7 +179,7 @@ class HeadReplicaTest {
     founder.awaitReplicated();
     fleet.waitUntil(() -> member.texts.contains("second"));
 
-    assertThat(founder.replica.getStatus().connectedPeerCount()).isEqualTo(2);
+    assertThat(founder.replica.getStatus().connectedPeerCount()).isOne();
     assertThat(countEngineLoads()).isEqualTo(loadCount);
     owners.get(2).start();
     fleet.awaitSettled(List.of(founder));
@@ -191,15 +191,18 @@ class HeadReplicaTest {
     List<VirtualHost> owners = fleet.listOwners(founder.groupId);
     owners.get(2).kill();
     fleet.scheduler.advanceTime(20_000);
-    founder.writeText("second");
+    // The devices keep passive sessions with a host that has returned until they have settled.
+    owners.get(2).start();
     fleet.scheduler.advanceTime(5_000);
+    assertThat(List.of(founder, member))
+        .allMatch(device -> device.replica.getStatus().connectedPeerCount() == 2);
     double loadCount = countEngineLoads();
     double reconnectCount = countReconnects();
 
-    owners.get(0).kill();
+    owners.subList(0, 2).forEach(VirtualHost::kill);
     member.writeText("third");
     fleet.waitUntil(() -> founder.texts.contains("third"));
-
+    fleet.scheduler.advanceTime(10_000);
     assertThat(countEngineLoads()).isGreaterThan(loadCount);
     assertThat(countReconnects()).isEqualTo(reconnectCount);
   }

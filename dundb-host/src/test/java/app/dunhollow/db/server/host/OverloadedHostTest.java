@@ -31,9 +31,10 @@ class OverloadedHostTest {
     fleet.scheduler.advanceTime(250);
 
     assertThat(joiner.replica.getStatus().state()).isEqualTo(JoinState.WRITABLE);
+    fleet.scheduler.advanceTime(200);
     assertThat(countRefusals("join")).isZero();
-    assertThat(countRefusals("reconnect")).isGreaterThan(900);
-    assertThat(host.sessions.countSessions()).isLessThan(100);
+    assertThat(countRefusals("reconnect")).isGreaterThan(800);
+    assertThat(host.sessions.countSessions()).isLessThan(200);
     assertThat(host.service.isReady()).isFalse();
 
     fleet.waitUntil(
@@ -76,7 +77,7 @@ class OverloadedHostTest {
   void streamWhoseDeviceHasGivenUpNeverStarts() {
     AdmissionController controller =
         new AdmissionController(
-            fleet.environment, new LoadSignals(() -> LONG_DELAY_MILLIS, () -> 0));
+            fleet.environment, new LoadSignals(() -> LONG_DELAY_MILLIS, () -> 0), () -> false);
     fleet.scheduler.advanceTime(10);
     List<Boolean> started = new ArrayList<>();
 

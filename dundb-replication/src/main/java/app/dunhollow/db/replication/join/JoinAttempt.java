@@ -6,7 +6,6 @@ import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelHandler;
 import app.dunhollow.db.replication.channel.ChannelTable;
-import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import org.jspecify.annotations.Nullable;
@@ -15,11 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinAttempt implements ChannelHandler {
   private static final int MAX_REASON_LENGTH = 200;
 
-  private final EventLoop loop;
   private final Joiner joiner;
   private final Channel channel;
-  private final long startMillis;
-  private boolean requested;
+
   private boolean deferred;
 
   /** Whether the request is deferred for a reason that applies to every donor. */
@@ -27,23 +24,11 @@ final class JoinAttempt implements ChannelHandler {
 
   private String deferralReason = "";
 
-  /** When the request was on a connected stream; unknown until then. */
-  private long awaitedSinceMillis = Long.MAX_VALUE;
-
-  private long connectMillis = -1;
-
   /** Dials {@code donor}, with the request in the first flight if there is one. */
-  JoinAttempt(
-      EventLoop loop,
-      ChannelTable channels,
-      Joiner joiner,
-      Endpoint donor,
-      @Nullable JoinRequest request) {
-    this.loop = loop;
+  JoinAttempt(ChannelTable channels, Joiner joiner, Endpoint donor, @Nullable JoinRequest request) {
+
     this.joiner = joiner;
 
-    startMillis = loop.getNowMillis();
-    requested = request != null;
     SyncMessage opening =
         request == null
             ? SyncMessage.getDefaultInstance()
@@ -51,7 +36,7 @@ final class JoinAttempt implements ChannelHandler {
     channel =
         channels.dial(
             this,
-            new Candidate(donor, requested ? DialPriority.BULK : DialPriority.NORMAL),
+            new Candidate(donor, request == null ? DialPriority.STANDBY : DialPriority.BULK),
             () -> opening);
   }
 
@@ -59,45 +44,13 @@ final class JoinAttempt implements ChannelHandler {
     return channel;
   }
 
-  /** Returns whether the donor is connected and has not been asked. */
-  boolean isStandingBy() {
-    return !requested && channel.isConnected();
-  }
-
-  /** Returns whether the request travels with a handshake that has not ended. */
-  boolean isConnectingWithRequest() {
-    return requested && !channel.isConnected() && !isUnavailable();
-  }
-
-  /** Returns when {@link #isAnswerExpected} first found the donor connected. */
-  long getConnectedMillis() {
-    return startMillis + connectMillis;
-  }
-
-  /** Returns whether the donor has refused the connection or deferred the request. */
-  boolean isUnavailable() {
-    return (deferred && !queued) || channel.hasDialFailed();
-  }
-
-  /**
-   * Returns whether a connected donor has the request and its answer is not overdue. The time that
-   * the connection took, about two round trips, scales the timeout to the link.
-   */
-  boolean isAnswerExpected() {
-    if (!channel.isConnected()) {
-      return false;
+  JoinHedging.DonorState getState() {
+    if ((deferred && !queued) || channel.hasDialFailed()) {
+      return JoinHedging.DonorState.UNAVAILABLE;
     }
-    if (connectMillis < 0) {
-      connectMillis = loop.getNowMillis() - startMillis;
-    }
-    if (!requested || deferred) {
-      return queued && !channel.isStalled();
-    }
-    awaitedSinceMillis = Math.min(awaitedSinceMillis, loop.getNowMillis());
-    return !loop.pollDeadline(
-        awaitedSinceMillis
-            + Joiner.HEDGE_DELAY_MILLIS
-            + Math.min(connectMillis, TransferMonitor.STALL_TIMEOUT_MILLIS));
+    return channel.isConnected()
+        ? JoinHedging.DonorState.CONNECTED
+        : JoinHedging.DonorState.CONNECTING;
   }
 
   /** Returns why the donor has not accepted the request. */
@@ -109,7 +62,7 @@ final class JoinAttempt implements ChannelHandler {
   }
 
   void sendRequest(JoinRequest request) {
-    requested = true;
+
     channel.sendMessage(SyncMessage.newBuilder().setJoinRequest(request));
   }
 

@@ -39,20 +39,16 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a donor, and opens the gate once everything up to that donor's target is stored.
- *
- * <p>The best available candidate gets the request in the first flight. If it is slow, the others
- * are dialed without a request, and one is asked only when it proves faster. So hedging needs no
- * estimate of the link's delay, and does not start several transfers that compete for the downlink.
+ * Finds a donor, and opens the gate once everything up to that donor's target is stored. See {@link
+ * JoinHedging}.
  */
 public final class Joiner {
-  static final long HEDGE_DELAY_MILLIS = 300;
 
   private static final long REDIAL_MILLIS = 1_000;
   private static final int MAX_CANDIDATES = 16;
 
   private final ReplicaState state;
-  private final EventLoop loop;
+
   private final ChannelTable channels;
   private final DialBackoff backoff;
   private final LastError lastError;
@@ -68,13 +64,13 @@ public final class Joiner {
 
   private final Map<MachineId, JoinAttempt> attempts = new LinkedHashMap<>();
   private final TransferMonitor monitor;
+  private final JoinHedging hedging;
   private final WriterSearch search;
   private final ExpiryReports expiryReports = new ExpiryReports();
 
   /** Why the latest stream to each donor ended. */
   private final Map<MachineId, String> streamFailures = new HashMap<>();
 
-  private long hedgeMillis;
   private boolean withoutSnapshot;
 
   private @Nullable SyncSession transfer;
@@ -94,7 +90,7 @@ public final class Joiner {
       LocalSharing sharing) {
     this.state = state;
     this.sharing = sharing;
-    this.loop = loop;
+
     this.channels = channels;
     this.backoff = backoff;
     this.lastError = lastError;
@@ -102,6 +98,7 @@ public final class Joiner {
     this.summarizer = summarizer;
     this.expiryClock = expiryClock;
     monitor = new TransferMonitor(loop);
+    hedging = new JoinHedging(loop, new DonorStreams());
     List<Invitation> invitations = state.getGate().getInvitations();
     invitation = invitations.get(invitations.size() - 1);
 
@@ -200,35 +197,7 @@ public final class Joiner {
         .map(JoinAttempt::getChannel)
         .filter(channel -> !donors.containsKey(channel.getPeer()))
         .forEach(Channel::close);
-    boolean waiting = !attempts.values().stream().allMatch(JoinAttempt::isUnavailable);
-    boolean hedging = waiting && loop.pollDeadline(hedgeMillis);
-    for (Endpoint candidate : donors.values()) {
-      boolean inUse =
-          attempts.containsKey(candidate.id())
-              || (transfer != null && transfer.getPeer().equals(candidate.id()));
-      if (!inUse && (hedging || !waiting) && backoff.isDialDue(candidate.id())) {
-        backoff.postponeDial(candidate.id(), REDIAL_MILLIS);
-        attempts.put(
-            candidate.id(),
-            new JoinAttempt(
-                loop, channels, this, candidate, hedging ? null : createRequest(candidate.id())));
-        if (!hedging) {
-          waiting = true;
-          hedgeMillis = loop.getNowMillis() + HEDGE_DELAY_MILLIS;
-          hedging = loop.pollDeadline(hedgeMillis);
-        }
-      }
-    }
-    boolean answerExpected = false;
-    for (JoinAttempt attempt : attempts.values()) {
-      answerExpected |= attempt.isAnswerExpected();
-    }
-    for (JoinAttempt attempt : attempts.values()) {
-      if (!answerExpected && attempt.isStandingBy() && hasProvedFaster(attempt)) {
-        attempt.sendRequest(createRequest(attempt.getChannel().getPeer()));
-        answerExpected = attempt.isAnswerExpected();
-      }
-    }
+    hedging.updateAttempts(donors.values(), state.getSnapshots().getPartial() != null);
   }
 
   public void cancelLookups() {
@@ -298,16 +267,6 @@ public final class Joiner {
   /** A joiner sends no entries, so it can request a key only after its gate has opened. */
   private boolean isGrantExpected(ByteString keyId) {
     return state.getKeyRing().isObtainable(keyId) && !state.getKeyRing().needsRequest(keyId);
-  }
-
-  /**
-   * When a transfer resumes after an outage, all dials succeed together, so the first has no head
-   * start. A second request would fill the downlink with a stream that is then discarded.
-   */
-  private boolean hasProvedFaster(JoinAttempt standby) {
-    return state.getSnapshots().getPartial() == null
-        || attempts.values().stream().noneMatch(JoinAttempt::isConnectingWithRequest)
-        || loop.pollDeadline(standby.getConnectedMillis() + HEDGE_DELAY_MILLIS);
   }
 
   /** The donor lacks a revocation that voids its admission, and a joiner cannot send it one. */
@@ -396,5 +355,32 @@ public final class Joiner {
         .forEach(address -> request.addAddresses(address.uri()));
 
     return request.build();
+  }
+
+  private final class DonorStreams implements JoinHedging.Donors {
+    @Override
+    public JoinHedging.DonorState getState(MachineId donor) {
+      JoinAttempt attempt = attempts.get(donor);
+      if (attempt != null) {
+        return attempt.getState();
+      }
+      return (transfer == null || !transfer.getPeer().equals(donor)) && backoff.isDialDue(donor)
+          ? JoinHedging.DonorState.IDLE
+          : JoinHedging.DonorState.EXCLUDED;
+    }
+
+    @Override
+    public void dialDonor(Endpoint donor, boolean withRequest) {
+      backoff.postponeDial(donor.id(), REDIAL_MILLIS);
+      attempts.put(
+          donor.id(),
+          new JoinAttempt(
+              channels, Joiner.this, donor, withRequest ? createRequest(donor.id()) : null));
+    }
+
+    @Override
+    public void sendRequest(MachineId donor) {
+      requireNonNull(attempts.get(donor)).sendRequest(createRequest(donor));
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.channel.Candidate;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.feature.Feature;
@@ -26,18 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a device's sessions. Its <em>upstream</em> is its best-ranked connected host, and if that
- * host reaches the others, the device needs nothing else. Otherwise it also keeps sessions with the
- * other hosts, and with its {@link NeighborRings neighbors} among the members.
+ * host reaches the others, the device needs nothing else. Otherwise it also keeps sessions with
+ * other hosts, as its {@link HostDialPolicy} says, and with its {@link NeighborRings neighbors}
+ * among the members.
  *
  * <p>Every session is active, unless hosts that reach each other already connect its two ends.
  */
 public final class DeviceTopology {
-  private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
+
   private static final long MEMBERS_DELAY_MILLIS = 2_000;
   private static final long SLOWEST_CONNECT_MILLIS = 4_000;
-
-  /** After a fault, a host has yet to learn which hosts it reaches, so the other paths stay. */
-  private static final long SETTLING_MILLIS = 8_000;
+  private static final long UPLOAD_POLL_MILLIS = 400;
 
   /** For this long after it has started or lost a peer, a device dials as if it had new entries. */
   private static final long SEARCH_MILLIS = 60_000;
@@ -50,6 +50,8 @@ public final class DeviceTopology {
   private final RecordRepair repair;
   private final BacklogScheduler backlogs;
   private final Dialer dialer;
+  private final Durability durability;
+  private final HostDialPolicy hostPolicy;
   private final FleetHandover handover;
   private final AddressHints hints;
   private final NeighborRings rings;
@@ -59,7 +61,7 @@ public final class DeviceTopology {
 
   private List<Endpoint> hosts = List.of();
   private @Nullable SyncSession upstream;
-  private @Nullable MachineId previousUpstream;
+  private boolean hadUpstream;
   private boolean settled;
   private long settledMillis;
   private long switchMillis = Long.MAX_VALUE;
@@ -84,6 +86,8 @@ public final class DeviceTopology {
     this.repair = repair;
     this.backlogs = backlogs;
     this.dialer = dialer;
+    this.durability = durability;
+    hostPolicy = new HostDialPolicy(loop, dials::hasFailed);
     handover = new FleetHandover(state, loop, sessions, durability.getCursors());
     hints = new AddressHints(state, loop, sessions);
     rings = new NeighborRings(state, loop);
@@ -103,10 +107,29 @@ public final class DeviceTopology {
   /** Call it in every pass. */
   public void detectChanges() {
     loop.markTopologyChangedIf(!settled && idle != isIdle());
+    if (upstream != null && hosts.size() > 1) {
+      PeerStream stream = upstream.getChannel().getStream();
+      boolean awaiting =
+          durability.getLastOwnPosition() > durability.getReplicatedPosition()
+              && upstream.isHostWithMajority()
+              && upstream.isCaughtUp()
+              && !isQuotaExceeded();
+      if (awaiting
+          && (!upstream.getSender().hasSentAll()
+              || stream.hasUnsentData()
+              || stream.isCongested())) {
+        // The time counts from the end of the upload, which causes no event.
+        loop.runAgainBy(loop.getNowMillis() + UPLOAD_POLL_MILLIS);
+        awaiting = false;
+      }
+      loop.markTopologyChangedIf(
+          hostPolicy.checkConfirmations(
+              awaiting, durability.getReplicatedPosition(), stream.getRoundTripMillis()));
+    }
   }
 
   public void updateDials() {
-    hosts = state.getMembership().getHosts();
+    hosts = hostPolicy.orderHosts(state.getMembership().getHosts());
 
     selectUpstream();
     settled = isSettled();
@@ -184,7 +207,7 @@ public final class DeviceTopology {
         || repair.isPending()
         || upstream.findSnapshotError() != null
         || upstream.getPeerRoute().getUnreachableHostsCount() > 0) {
-      if (previousUpstream != null || loop.pollDeadline(startMillis + SLOWEST_CONNECT_MILLIS)) {
+      if (hadUpstream || loop.pollDeadline(startMillis + SLOWEST_CONNECT_MILLIS)) {
         settledMillis = Long.MAX_VALUE;
       }
       return false;
@@ -192,7 +215,7 @@ public final class DeviceTopology {
     if (upstream.getPeerRoute().getCheckingHosts() && !settled) {
       return false;
     }
-    settledMillis = Math.min(settledMillis, loop.getNowMillis() + SETTLING_MILLIS);
+    settledMillis = Math.min(settledMillis, loop.getNowMillis() + HostDialPolicy.SETTLING_MILLIS);
     return loop.pollDeadline(settledMillis);
   }
 
@@ -211,7 +234,7 @@ public final class DeviceTopology {
     upstream = best;
     Route.Builder route = sessions.getDefaultRoute().toBuilder().clearUpstream();
     if (upstream != null) {
-      previousUpstream = upstream.getPeer();
+      hadUpstream = true;
       route.setUpstream(upstream.getPeer().bytes());
     }
     sessions.setDefaultRoute(route.build());
@@ -235,13 +258,8 @@ public final class DeviceTopology {
 
   /** Returns the peers to connect to, best first. An app open normally dials only one host. */
   private List<Candidate> listCandidates(Set<MachineId> connected) {
-    List<Candidate> candidates = Candidate.listOf(settled ? List.of() : hosts, DialPriority.NORMAL);
-    boolean starting = previousUpstream == null && !hosts.isEmpty();
-    if (starting
-        && !dials.hasFailed(hosts.get(0).id())
-        && !loop.pollDeadline(startMillis + OTHER_HOSTS_DELAY_MILLIS)) {
-      candidates.subList(1, candidates.size()).clear();
-    }
+    List<Candidate> candidates = listHosts(connected);
+    boolean starting = !hadUpstream && !hosts.isEmpty();
     if (!connected.containsAll(rings.getNeighbors())) {
       searchEndMillis = loop.getNowMillis() + SEARCH_MILLIS;
     }
@@ -253,6 +271,24 @@ public final class DeviceTopology {
       rings.clear();
     } else {
       candidates.addAll(rings.selectMembers(connected, idle));
+    }
+    return candidates;
+  }
+
+  private List<Candidate> listHosts(Set<MachineId> connected) {
+    if (upstream == null) {
+      return hostPolicy.selectWithoutUpstream(hosts);
+    }
+    List<Candidate> candidates =
+        hostPolicy.selectBesideUpstream(
+            hosts,
+            upstream.getPeer(),
+            upstream.getPeerRoute(),
+            repair.isPending() || upstream.findSnapshotError() != null);
+    for (Endpoint host : hosts) {
+      if (!settled && connected.contains(host.id())) {
+        candidates.add(new Candidate(host, DialPriority.NORMAL));
+      }
     }
     return candidates;
   }
@@ -298,9 +334,7 @@ public final class DeviceTopology {
     if (hosts.isEmpty()) {
       return peer.equals(first) && !peer.priority().isLow() && sessions.isEmpty();
     }
-    return rank < getRank(upstream)
-        && (peer.id().equals(previousUpstream)
-            || hosts.subList(0, rank).stream().map(Endpoint::id).allMatch(dials::hasFailed));
+    return rank < getRank(upstream) && hostPolicy.isExpectedSource(hosts, peer.id());
   }
 
   private int getRank(@Nullable SyncSession session) {

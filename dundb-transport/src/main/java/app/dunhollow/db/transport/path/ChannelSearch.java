@@ -315,7 +315,7 @@ public final class ChannelSearch implements PacketListener {
                         ? MAX_RELAY_REFUSED_MICROS
                         : MAX_REFUSED_MICROS));
         policy.recordPacket(attempt.refusedMicros);
-        postponeRound(Requests.readRetryAfterMillis(packet));
+        postponeRound(attempt, Requests.readRetryAfterMillis(packet));
         owner.onRefusal(attempt.address, refusal + ": address=" + attempt.address);
       }
     }
@@ -350,7 +350,10 @@ public final class ChannelSearch implements PacketListener {
   }
 
   /** An overloaded machine has answered, so no other protocol or repetition would help. */
-  private void postponeRound(long retryAfterMillis) {
+  private void postponeRound(Attempt attempt, long retryAfterMillis) {
+    if (retryAfterMillis > 0) {
+      policy.recordOverload(attempt.protocol, attempt.refusedMicros);
+    }
     if (retryAfterMillis > 0 && priority != null && policy.isForeground()) {
       repeatTimer.cancel();
       streamTimer.cancel();
@@ -445,6 +448,7 @@ public final class ChannelSearch implements PacketListener {
         || likely == Protocol.STREAM
         || (roundCount == 0
             && priority == DialPriority.BULK
+            && !policy.followsOverload(roundMicros)
             && !policy.hasWorkingDatagrams(address))) {
       openChannel(address, Protocol.STREAM);
     }
@@ -499,7 +503,8 @@ public final class ChannelSearch implements PacketListener {
     if (protocol == Protocol.STREAM
         && address.isRelayed()
         && owner.isDial()
-        && (priority == DialPriority.NORMAL || hasLowPriority())
+        && priority != null
+        && priority.compareTo(DialPriority.HIGH) > 0
         && policy.postponesConnection(address, getNowMicros())) {
       return;
     }

@@ -65,6 +65,7 @@ public final class DialPolicy {
   private long networkChangeMicros = Long.MIN_VALUE;
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private long idleStartMicros = Long.MIN_VALUE;
+  private volatile long overloadMicros = Long.MIN_VALUE;
   private volatile boolean foreground = true;
   private volatile boolean lossyConnections;
   private volatile boolean directConnections;
@@ -211,6 +212,17 @@ public final class DialPolicy {
             || searches.keySet().stream()
                 .anyMatch(
                     search -> search.isRegistration() && search.getAddresses().contains(relay)));
+  }
+
+  /** Records a refusal for overload, which also shows that {@code protocol} works. */
+  synchronized void recordOverload(Protocol protocol, long nowMicros) {
+    overloadMicros = nowMicros;
+    latestProtocol = protocol;
+  }
+
+  /** Returns whether a dial at {@code nowMicros} probably replaces one to an overloaded host. */
+  public boolean followsOverload(long nowMicros) {
+    return overloadMicros > nowMicros - ROUND_MICROS;
   }
 
   /** Returns between a half and the whole of {@code retryAfterMillis}, within limits. */

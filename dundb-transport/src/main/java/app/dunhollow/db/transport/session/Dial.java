@@ -45,6 +45,9 @@ final class Dial implements ChannelSearch.Owner {
   /** Lets a datagram reach the responder first, despite jitter and its choice of threads. */
   private static final long CONNECTION_DELAY_MICROS = 20_000;
 
+  /** For this long, a dial that replaces a refused one asks only for a host's spare capacity. */
+  private static final long SPILL_OVER_MICROS = 10_000_000;
+
   private record PendingStream(
       MultiplexedStream stream,
       DialPriority priority,
@@ -65,6 +68,10 @@ final class Dial implements ChannelSearch.Owner {
   private final Set<PacketChannel> delayedConnections = new LinkedHashSet<>(0);
   private final DeadlineTimer connectionTimer;
   private final long startMicros;
+
+  /** Such a dial is likely to be refused too, so it saves its padding. */
+  private final boolean followsOverload;
+
   private @Nullable InitiationWriter writer;
   private long nextStreamId = 1;
 
@@ -74,6 +81,7 @@ final class Dial implements ChannelSearch.Owner {
     this.peer = peer;
     this.onEnd = onEnd;
     startMicros = context.getNowMicros();
+    followsOverload = context.policy().followsOverload(startMicros);
     connectionTimer =
         new DeadlineTimer(context.getEnvironment(), peer, this::probeDelayedConnections);
     search =
@@ -181,18 +189,24 @@ final class Dial implements ChannelSearch.Owner {
     writer.sendFlight(
         channel,
         createEarlyData(),
-        first && !channel.isSourceValidated() ? countPaddedPackets() : 0);
+        first && !followsOverload && !channel.isSourceValidated() ? countPaddedPackets() : 0);
   }
 
   private DialPurpose getPurpose() {
     if (context.followsPeers().get()) {
       return DialPurpose.DIAL_PURPOSE_FLEET;
     }
-    return switch (getPriority()) {
-      case BULK -> DialPurpose.DIAL_PURPOSE_JOIN;
-      case HIGH, NORMAL -> DialPurpose.DIAL_PURPOSE_RECONNECT;
-      case LOW, IDLE -> DialPurpose.DIAL_PURPOSE_OPTIONAL;
-    };
+    DialPriority priority = getPriority();
+    if (priority == DialPriority.BULK || priority == DialPriority.STANDBY) {
+      return DialPurpose.DIAL_PURPOSE_JOIN;
+    }
+    if (priority.isLow()
+        || (followsOverload && context.getNowMicros() < startMicros + SPILL_OVER_MICROS)) {
+      return DialPurpose.DIAL_PURPOSE_OPTIONAL;
+    }
+    return priority == DialPriority.HIGH && !followsOverload
+        ? DialPurpose.DIAL_PURPOSE_RECONNECT
+        : DialPurpose.DIAL_PURPOSE_FAILOVER;
   }
 
   /** The first answer may be three times as large as these packets. */
@@ -201,7 +215,7 @@ final class Dial implements ChannelSearch.Owner {
       case BULK -> 14; // 48 KB even if one packet is lost
       // After a network change, the peer cannot know this address from an earlier session.
       case HIGH -> context.policy().followsNetworkChange(context.getNowMicros()) ? 14 : 4;
-      case NORMAL -> 4; // The peer's frontier and some dozen commits
+      case STANDBY, NORMAL -> 4; // The peer's frontier and some dozen commits
       case LOW -> 2;
       case IDLE -> 0;
     };

@@ -10,7 +10,7 @@ public interface HandshakeAdmission {
    * blocks. The caller is a network thread that has received a complete first flight.
    *
    * @param refuse takes the milliseconds after which the dialer should retry
-   * @return whether {@code start} has already run
+   * @return whether one of them has already run
    */
   boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse);
 }

@@ -202,7 +202,7 @@ final class InitiationReader {
       return;
     }
     long delayMillis = queue.getDelayMillis();
-    boolean started =
+    boolean decided =
         admission.submitHandshake(
             lastPart.getPurpose(),
             () ->
@@ -211,7 +211,7 @@ final class InitiationReader {
                     () -> acceptFlight(lastPart, bytes, channel, packet),
                     () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS)),
             retryAfterMillis -> refuseOverload(dialId, retryAfterMillis));
-    if ((!started || delayMillis > MAX_SILENT_QUEUE_MILLIS) && !channel.isSourceValidated()) {
+    if ((!decided || delayMillis > MAX_SILENT_QUEUE_MILLIS) && !channel.isSourceValidated()) {
       channel.sendPacket(QUEUED_NOTICE);
     }
   }

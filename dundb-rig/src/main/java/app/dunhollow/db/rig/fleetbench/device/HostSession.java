@@ -1,10 +1,12 @@
 package app.dunhollow.db.rig.fleetbench.device;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.join.JoinHedging;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
@@ -35,12 +37,14 @@ final class HostSession implements StreamListener {
   private final ShardContext context;
   private final HostLink link;
   private final PeerStream stream;
-  private boolean active;
-  private boolean announcedActive;
+  private boolean active = true;
+  private boolean announcedActive = true;
+  private boolean connected;
+  private boolean dialFailed;
   private boolean answered;
   private boolean suspected;
   private boolean closed;
-  private boolean unreachableHosts;
+  private Route hostRoute = Route.getDefaultInstance();
   private boolean batchQueued;
 
   /** Null unless the latest batch was the end of the host's log, and its objects are incomplete. */
@@ -55,29 +59,45 @@ final class HostSession implements StreamListener {
   private @Nullable SnapshotDownload download;
   private @Nullable SnapshotUpload upload;
 
-  HostSession(LoadMember member, HostLink link, boolean active) {
+  /** A joiner's session with the priority {@code STANDBY} waits for {@link #sendJoinRequest}. */
+  HostSession(LoadMember member, HostLink link, DialPriority priority) {
     this.member = member;
     this.link = link;
-    this.active = active;
     context = member.device.context;
-    announcedActive = active;
-    DialPriority priority = active ? DialPriority.HIGH : DialPriority.NORMAL;
-    ByteString opening = OpeningMessage.encode(member.group.id, createOpeningMessage());
-    stream =
-        member
-            .device
-            .getNetwork()
-            .openStream(
-                link.host, member.isJoining() ? DialPriority.BULK : priority, () -> opening, this);
+    ByteString opening =
+        OpeningMessage.encode(
+            member.group.id,
+            priority == DialPriority.STANDBY
+                ? SyncMessage.getDefaultInstance()
+                : createOpeningMessage());
+    stream = member.device.getNetwork().openStream(link.host, priority, () -> opening, this);
+  }
+
+  JoinHedging.DonorState getState() {
+    if (connected) {
+      return JoinHedging.DonorState.CONNECTED;
+    }
+    return dialFailed ? JoinHedging.DonorState.UNAVAILABLE : JoinHedging.DonorState.CONNECTING;
+  }
+
+  void sendJoinRequest() {
+    sendMessage(createOpeningMessage().toBuilder());
+  }
+
+  long getRoundTripMillis() {
+    return stream.getRoundTripMillis();
   }
 
   boolean isUsable() {
     return answered && !suspected;
   }
 
-  /** Returns whether the host cannot reach another host of the group. */
-  boolean hasUnreachableHosts() {
-    return unreachableHosts;
+  Route getHostRoute() {
+    return hostRoute;
+  }
+
+  boolean cannotReach(MachineId otherHost) {
+    return hostRoute.getUnreachableHostsList().contains(otherHost.bytes());
   }
 
   void setActive(boolean newActive) {
@@ -171,7 +191,12 @@ final class HostSession implements StreamListener {
   }
 
   @Override
-  public void onConnected() {}
+  public void onConnected() {
+    connected = true;
+    if (!closed && member.isJoining()) {
+      member.updateSessions();
+    }
+  }
 
   @Override
   public void onWritable() {}
@@ -181,10 +206,11 @@ final class HostSession implements StreamListener {
     if (closed) {
       return;
     }
+    dialFailed = true;
     if (member.device.ignoresBackoff) {
       endSession(0);
     } else {
-      member.handleHostFailure();
+      member.updateSessions();
     }
   }
 
@@ -192,7 +218,7 @@ final class HostSession implements StreamListener {
   public void onSuspicionChanged(boolean newSuspected) {
     suspected = newSuspected;
     if (!closed) {
-      member.handleHostFailure();
+      member.updateSessions();
     }
   }
 
@@ -215,11 +241,11 @@ final class HostSession implements StreamListener {
         context.getNowMillis()
             + (member.device.ignoresBackoff ? NO_BACKOFF_DELAY_MILLIS : redialDelayMillis);
     link.closeSession();
-    member.handleHostFailure();
+    member.updateSessions();
   }
 
   private void handleState(SessionState state) {
-    unreachableHosts = state.getRoute().getUnreachableHostsCount() > 0;
+    hostRoute = state.getRoute();
     if (!answered) {
       queueBatch();
     }
@@ -243,6 +269,7 @@ final class HostSession implements StreamListener {
       queueBatch();
     }
     member.log.markReplicated(batch.getReplicatedPosition());
+    member.checkConfirmations();
     awaitedEnd = batch.getMore() ? null : batch.getPosition();
     checkCaughtUp();
   }
@@ -319,7 +346,7 @@ final class HostSession implements StreamListener {
           .build();
     }
     SessionState.Builder state = createState(describeLog(false));
-    if (link.cursor == null && active) {
+    if (link.cursor == null) {
       state.setFounding(member.group.founding);
     }
     return message.setState(state).setWallMillis(System.currentTimeMillis()).build();

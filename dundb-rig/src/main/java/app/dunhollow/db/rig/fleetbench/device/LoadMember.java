@@ -2,13 +2,18 @@ package app.dunhollow.db.rig.fleetbench.device;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
-import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.join.JoinHedging;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
+import app.dunhollow.db.replication.topology.HostDialPolicy;
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
@@ -17,14 +22,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One load device in one group. It chooses its hosts as a device of commit 42a1f311 does: its
- * upstream is the best-ranked one that answers, and it has passive sessions with the others while
- * it has no upstream, or one that cannot reach them.
+ * One load device in one group. It chooses its hosts by the production {@link JoinHedging} and
+ * {@link HostDialPolicy}. Its upstream is the most preferred one that answers.
  */
-final class LoadMember {
-  private static final long OTHER_HOSTS_DELAY_MILLIS = 500;
-  private static final long JOIN_HEDGE_DELAY_MILLIS = 300;
-
+final class LoadMember implements JoinHedging.Donors {
   final LoadDevice device;
   final LoadGroup group;
   final MemberLog log;
@@ -35,16 +36,15 @@ final class LoadMember {
   private @Nullable HostSession upstream;
   private OperationLog.@Nullable Operation operation;
   private @Nullable Runnable onCaughtUp;
-  private @Nullable Cancellable timer;
-  private long startMillis;
+
+  /** These three are null while the member is offline, and the last one also after its join. */
+  private @Nullable EventLoop loop;
+
+  private @Nullable HostDialPolicy hostPolicy;
+  private @Nullable JoinHedging hedging;
   private long hostListVersion;
   private boolean online;
   private boolean joining;
-
-  /**
-   * Whether a host has failed or refused since the start, so that the others are dialed at once.
-   */
-  private boolean searching;
 
   LoadMember(LoadDevice device, LoadGroup group, boolean joining) {
     this.device = device;
@@ -63,8 +63,16 @@ final class LoadMember {
     operation = newOperation;
     onCaughtUp = newOnCaughtUp;
     online = true;
-    searching = false;
-    startMillis = context.getNowMillis();
+    loop =
+        new EventLoop(
+            context.environment,
+            timerTask -> {
+              timerTask.run();
+              updateSessions();
+            });
+    hostPolicy =
+        new HostDialPolicy(loop, host -> getState(host) == JoinHedging.DonorState.UNAVAILABLE);
+    hedging = joining ? new JoinHedging(loop, this) : null;
     device.acquireNetwork();
     updateSessions();
   }
@@ -75,7 +83,10 @@ final class LoadMember {
       operation = null;
       onCaughtUp = null;
       upstream = null;
-      scheduleUpdate(Long.MAX_VALUE);
+      requireNonNull(loop).cancelTimer();
+      loop = null;
+      hostPolicy = null;
+      hedging = null;
       for (HostLink link : links) {
         link.closeSession();
         link.earliestDialMillis = Long.MIN_VALUE;
@@ -118,6 +129,7 @@ final class LoadMember {
     markCursorsOutdated(upstream);
     if (upstream != null) {
       upstream.sendBatch();
+      checkConfirmations();
     }
   }
 
@@ -157,6 +169,7 @@ final class LoadMember {
   void handleCaughtUp(HostSession session) {
     if (joining) {
       joining = false;
+      hedging = null;
       // The founder's chains are the first two: its commits, and its control records.
       if (group.chains.subList(0, 2).stream().anyMatch(chain -> log.getSequence(chain) == 0)) {
         context.reportFailure("A join ended without the founder's entries");
@@ -178,68 +191,106 @@ final class LoadMember {
     }
   }
 
-  /** A session has ended, or its host does not answer. */
-  void handleHostFailure() {
-    searching = true;
-    updateSessions();
-  }
-
   /** Selects the upstream, and opens and closes sessions accordingly. */
   void updateSessions() {
     if (!online) {
       return;
     }
+    checkConfirmations();
+    List<Endpoint> hosts =
+        requireNonNull(hostPolicy).orderHosts(links.stream().map(link -> link.host).toList());
+    int upstreamRank = selectUpstream(hosts);
+    if (hedging != null && upstream == null) {
+      hedging.updateAttempts(hosts, false);
+      return;
+    }
+    List<Candidate> candidates;
+    if (upstream == null) {
+      candidates = hostPolicy.selectWithoutUpstream(hosts);
+    } else if (joining) {
+      candidates = List.of();
+    } else {
+      candidates =
+          hostPolicy.selectBesideUpstream(
+              hosts, hosts.get(upstreamRank).id(), upstream.getHostRoute(), false);
+    }
+    for (int rank = 0; rank < hosts.size(); rank++) {
+      if (rank != upstreamRank) {
+        updateLink(hosts, hosts.get(rank), candidates, rank < upstreamRank);
+      }
+    }
+  }
+
+  /** Leaves a slow upstream. Call it after each write and confirmation. */
+  void checkConfirmations() {
+    if (upstream != null
+        && !joining
+        && requireNonNull(hostPolicy)
+            .checkConfirmations(
+                log.hasUnreplicatedEntries(),
+                log.getOldestUnreplicatedPosition(),
+                upstream.getRoundTripMillis())) {
+      context.loop.execute(this::updateSessions);
+    }
+  }
+
+  @Override
+  public JoinHedging.DonorState getState(MachineId host) {
+    HostLink link = getLink(host);
+    if (link.session != null) {
+      return link.session.getState();
+    }
+    return requireNonNull(loop).pollDeadline(link.earliestDialMillis)
+        ? JoinHedging.DonorState.IDLE
+        : JoinHedging.DonorState.EXCLUDED;
+  }
+
+  @Override
+  public void dialDonor(Endpoint donor, boolean withRequest) {
+    HostLink link = getLink(donor.id());
+    link.session =
+        new HostSession(this, link, withRequest ? DialPriority.BULK : DialPriority.STANDBY);
+  }
+
+  @Override
+  public void sendRequest(MachineId donor) {
+    requireNonNull(getLink(donor).session).sendJoinRequest();
+  }
+
+  /** Returns the index of the upstream in {@code hosts}, or their number. */
+  private int selectUpstream(List<Endpoint> hosts) {
+    for (int rank = 0; rank < hosts.size(); rank++) {
+      upstream = getLink(hosts.get(rank).id()).session;
+      if (upstream != null && upstream.isUsable()) {
+        upstream.setActive(true);
+        return rank;
+      }
+    }
     upstream = null;
-    int upstreamRank = links.size();
-    for (int rank = links.size() - 1; rank >= 0; rank--) {
-      HostSession session = links.get(rank).session;
-      if (session != null && session.isUsable()) {
-        upstream = session;
-        upstreamRank = rank;
-      }
-    }
-    long nowMillis = context.getNowMillis();
-    long nextUpdateMillis = Long.MAX_VALUE;
-    for (int rank = 0; rank < links.size(); rank++) {
-      HostLink link = links.get(rank);
-      HostSession session = link.session;
-      boolean active = rank == 0 || rank == upstreamRank || joining;
-      if (!isNeeded(rank, upstreamRank)) {
-        link.closeSession();
-      } else if (session != null) {
-        session.setActive(active);
-      } else if (computeDialMillis(link, rank) <= nowMillis) {
-        link.session = new HostSession(this, link, active);
-      } else {
-        nextUpdateMillis = Math.min(nextUpdateMillis, computeDialMillis(link, rank));
-      }
-    }
-    scheduleUpdate(nextUpdateMillis);
+    return hosts.size();
   }
 
-  private boolean isNeeded(int rank, int upstreamRank) {
-    if (upstream == null || rank == upstreamRank) {
-      return true;
+  private void updateLink(
+      List<Endpoint> hosts, Endpoint host, List<Candidate> candidates, boolean preferred) {
+    HostLink link = getLink(host.id());
+    Candidate candidate =
+        candidates.stream().filter(each -> each.id().equals(host.id())).findAny().orElse(null);
+    if (candidate == null) {
+      link.closeSession();
+    } else if (link.session != null) {
+      link.session.setActive(upstream == null || preferred || upstream.cannotReach(host.id()));
+    } else if (getState(host.id()) == JoinHedging.DonorState.IDLE) {
+      boolean expectsBacklog =
+          candidate.priority() == DialPriority.NORMAL
+              && preferred
+              && requireNonNull(hostPolicy).isExpectedSource(hosts, host.id());
+      link.session =
+          new HostSession(this, link, expectsBacklog ? DialPriority.HIGH : candidate.priority());
     }
-    return !joining && (rank < upstreamRank || upstream.hasUnreachableHosts());
   }
 
-  private long computeDialMillis(HostLink link, int rank) {
-    long delayMillis = 0;
-    if (rank > 0 && upstream == null && !searching) {
-      delayMillis = joining ? rank * JOIN_HEDGE_DELAY_MILLIS : OTHER_HOSTS_DELAY_MILLIS;
-    }
-    return Math.max(link.earliestDialMillis, startMillis + delayMillis);
-  }
-
-  private void scheduleUpdate(long timeMillis) {
-    if (timer != null) {
-      timer.cancel();
-    }
-    timer =
-        timeMillis == Long.MAX_VALUE
-            ? null
-            : context.loop.schedule(timeMillis - context.getNowMillis(), this::updateSessions);
+  private HostLink getLink(MachineId host) {
+    return links.stream().filter(link -> link.host.id().equals(host)).findAny().orElseThrow();
   }
 
   private void markCursorsOutdated(@Nullable HostSession source) {

@@ -70,6 +70,11 @@ final class MemberLog {
     unreplicated.add(new OwnEntries(entries, position, onReplicated));
   }
 
+  /** Returns a position that changes with each confirmation of the oldest unreplicated entries. */
+  long getOldestUnreplicatedPosition() {
+    return unreplicated.isEmpty() ? 0 : unreplicated.get(0).endPosition();
+  }
+
   boolean hasUnreplicatedEntries() {
     return !unreplicated.isEmpty();
   }

@@ -1,0 +1,171 @@
+package app.dunhollow.db.replication.topology;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.proto.Route;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which hosts of one group a device dials, so that a fault multiplies the load of the other
+ * hosts as little as possible. The fleet benchmark's devices use it too. See
+ * journal/host-failover.md.
+ *
+ * <ul>
+ *   <li>Without an upstream, each host is dialed when its predecessor has failed or is late.
+ *   <li>An upstream that reaches a majority is enough. Only a host that it cannot reach is dialed,
+ *       at a low priority, because that host's devices may have no other path.
+ *   <li>An upstream that confirms writes slowly becomes the last choice, at most once a minute.
+ * </ul>
+ */
+public final class HostDialPolicy {
+  static final long HEDGE_DELAY_MILLIS = 500;
+
+  /** After a fault, a host has yet to learn which hosts it reaches, so the other paths stay. */
+  public static final long SETTLING_MILLIS = 8_000;
+
+  /** Beyond two round trips. It exceeds two slow fsyncs of 500 ms. */
+  static final long SLOW_CONFIRMATION_MILLIS = 1_500;
+
+  private static final long REPLACEMENT_DIAL_MILLIS = 10_000;
+  private static final long MIN_DEMOTION_INTERVAL_MILLIS = 60_000;
+
+  private final EventLoop loop;
+  private final Predicate<MachineId> hasDialFailed;
+
+  /** Until when each host that an upstream has reported as unreachable is dialed. */
+  private final Map<MachineId, Long> bridgeEndMillis = new HashMap<>(0);
+
+  /** When each host was first dialed since the device has had no upstream. */
+  private final Map<MachineId, Long> searchMillis = new HashMap<>(0);
+
+  private @Nullable MachineId previousUpstream;
+  private @Nullable MachineId demotedHost;
+  private long demotionMillis = Long.MIN_VALUE / 2;
+  private long confirmedPosition;
+  private long awaitedSinceMillis = Long.MAX_VALUE;
+
+  public HostDialPolicy(EventLoop loop, Predicate<MachineId> hasDialFailed) {
+    this.loop = loop;
+    this.hasDialFailed = hasDialFailed;
+  }
+
+  /** Returns {@code rankedHosts} in the order of this device's preference. */
+  public List<Endpoint> orderHosts(List<Endpoint> rankedHosts) {
+    if (demotedHost == null) {
+      return rankedHosts;
+    }
+    List<Endpoint> hosts = new ArrayList<>(rankedHosts);
+    hosts.sort(Comparator.comparing(host -> host.id().equals(demotedHost)));
+    return hosts;
+  }
+
+  /** Returns the hosts to dial while the device has no upstream. */
+  public List<Candidate> selectWithoutUpstream(List<Endpoint> hosts) {
+    awaitedSinceMillis = Long.MAX_VALUE;
+    List<Candidate> selected = new ArrayList<>();
+    boolean due = true;
+    for (Endpoint host : hosts) {
+      if (host.id().equals(previousUpstream)) {
+        selected.add(new Candidate(host, DialPriority.NORMAL));
+      } else if (due || searchMillis.containsKey(host.id())) {
+        selected.add(new Candidate(host, DialPriority.NORMAL));
+        searchMillis.putIfAbsent(host.id(), loop.getNowMillis());
+        due =
+            hasDialFailed.test(host.id())
+                || loop.pollDeadline(
+                    requireNonNull(searchMillis.get(host.id())) + HEDGE_DELAY_MILLIS);
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * Returns the hosts to dial beside {@code upstream}, which has announced {@code route}.
+   *
+   * @param insufficient whether the device needs data that {@code upstream} cannot supply
+   */
+  public List<Candidate> selectBesideUpstream(
+      List<Endpoint> hosts, MachineId upstream, Route route, boolean insufficient) {
+    previousUpstream = upstream;
+    searchMillis.clear();
+    boolean needsAll = insufficient || 2 * route.getUnreachableHostsCount() >= hosts.size();
+    boolean needsReplacement =
+        upstream.equals(demotedHost)
+            && !loop.pollDeadline(demotionMillis + REPLACEMENT_DIAL_MILLIS);
+    List<Candidate> selected = new ArrayList<>();
+    for (Endpoint host : hosts) {
+      if (host.id().equals(upstream)) {
+        continue;
+      }
+      boolean unreachable = route.getUnreachableHostsList().contains(host.id().bytes());
+      boolean bridged = updateBridge(host.id(), unreachable || route.getCheckingHosts());
+      if (needsAll || bridged || needsReplacement) {
+        selected.add(new Candidate(host, needsAll ? DialPriority.NORMAL : DialPriority.LOW));
+      }
+      needsReplacement &= unreachable;
+    }
+    return selected;
+  }
+
+  /** Returns whether {@code host} is to push all that the device has missed in its first answer. */
+  public boolean isExpectedSource(List<Endpoint> hosts, MachineId host) {
+    for (Endpoint better : hosts) {
+      if (better.id().equals(host)) {
+        return true;
+      }
+      if (!hasDialFailed.test(better.id())) {
+        break;
+      }
+    }
+    return host.equals(previousUpstream);
+  }
+
+  /**
+   * Follows the confirmations of the upstream, and returns true when it is demoted.
+   *
+   * @param awaiting whether the device has sent writes that the upstream should confirm
+   * @param replicatedPosition changes with each confirmation
+   */
+  public boolean checkConfirmations(
+      boolean awaiting, long replicatedPosition, long roundTripMillis) {
+    long nowMillis = loop.getNowMillis();
+    if (!awaiting || replicatedPosition != confirmedPosition) {
+      awaitedSinceMillis = Long.MAX_VALUE;
+      confirmedPosition = replicatedPosition;
+    }
+    if (!awaiting || nowMillis < demotionMillis + MIN_DEMOTION_INTERVAL_MILLIS) {
+      return false;
+    }
+    awaitedSinceMillis = Math.min(awaitedSinceMillis, nowMillis);
+    if (!loop.pollDeadline(awaitedSinceMillis + 2 * roundTripMillis + SLOW_CONFIRMATION_MILLIS)) {
+      return false;
+    }
+    demotedHost = previousUpstream;
+    demotionMillis = nowMillis;
+    awaitedSinceMillis = Long.MAX_VALUE;
+    return true;
+  }
+
+  /** Returns whether {@code host} is {@code inDoubt}, or was so within the settling time. */
+  private boolean updateBridge(MachineId host, boolean inDoubt) {
+    if (inDoubt) {
+      bridgeEndMillis.put(host, Long.MAX_VALUE);
+      return true;
+    }
+    Long endMillis =
+        bridgeEndMillis.computeIfPresent(
+            host, (id, millis) -> Math.min(millis, loop.getNowMillis() + SETTLING_MILLIS));
+    return endMillis != null && !loop.pollDeadline(endMillis);
+  }
+}
