@@ -9,6 +9,4 @@ import java.util.function.LongSupplier;
  * @param unsentBytes the messages that wait for the network
  */
 public record LoadSignals(LongSupplier queueDelayMillis, LongSupplier unsentBytes) {
-  /** The signals of a host whose tasks take no time. */
-  public static final LoadSignals IDLE = new LoadSignals(() -> 0, () -> 0);
 }

@@ -72,6 +72,7 @@ final class FaultInjector {
    */
   void heal(int fullNetworkPercent, int machinePercent) {
     world.devices.forEach(device -> device.release.upgrade());
+    world.hosts.forEach(host -> host.overload.stop());
     for (SimulatedMachine machine : world.getMachines()) {
       if (!machine.isHealthy() && (machine.isRunning() || choices.drawPercent(machinePercent))) {
         recoverMachine(machine);

@@ -81,6 +81,9 @@ public enum Feature {
   TINY_CHUNKS(75),
   /** A device writes or crashes while it verifies a snapshot in slices. */
   INTERRUPTED_CATCH_UP(50),
+  /** A host delays the work of devices, and refuses most handshakes, for some seconds. */
+  OVERLOADED_HOSTS(25),
+
   /** At the end, an admin deletes the group under faults. */
   DELETION(10);
 

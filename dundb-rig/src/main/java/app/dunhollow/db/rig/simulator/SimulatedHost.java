@@ -6,13 +6,14 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.host.HostService;
-import app.dunhollow.db.server.host.LoadSignals;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A production host, with its repair and scrubbing, on an in-memory store. */
 final class SimulatedHost extends SimulatedMachine {
+  final HostOverload overload;
+
   private final Map<SimulatedGroup, HostReplica> replicas = new LinkedHashMap<>();
 
   /** The list in the host's configuration, which survives the loss of its disk. */
@@ -28,6 +29,7 @@ final class SimulatedHost extends SimulatedMachine {
 
   SimulatedHost(World world, String name, Identity identity, Choices choices) {
     super(world, name, identity, formatAddress(name), choices);
+    overload = new HostOverload(world, this);
   }
 
   HostReplica getReplica(SimulatedGroup group) {
@@ -71,13 +73,14 @@ final class SimulatedHost extends SimulatedMachine {
     if (diskCreatedAtMillis == null) {
       diskCreatedAtMillis = machine.startedAtMillis();
     }
-    new HostService(
+    HostService service = new HostService(
             machine.withDiskCreatedAt(diskCreatedAtMillis),
             getHostList(),
             new SimulatedHostStorage(this),
-            LoadSignals.IDLE,
-            list -> storedList = list)
-        .setHeadObserver(new HeadCheck(this, machine));
+            overload.getSignals(),
+            list -> storedList = list);
+    service.setHeadObserver(new HeadCheck(this, machine));
+    getNetwork().setHandshakeAdmission(overload.wrapAdmission(service.getHandshakeAdmission()));
   }
 
   @Override

@@ -76,6 +76,10 @@ abstract class SimulatedMachine {
             .withFeatures(world.releases.getFeatures(this)));
   }
 
+  final SessionNetwork getNetwork() {
+    return requireNonNull(network);
+  }
+
   /** Switches the mode of the running process, which starts in the foreground. */
   final void setForeground(boolean newForeground) {
     if (isRunning() && foreground != newForeground) {
