@@ -53,6 +53,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private final AdmissionRate rate = new AdmissionRate();
   private final Map<WorkClass, AdmissionQueue> queues = new EnumMap<>(WorkClass.class);
   private final LongAdder unlimitedCost = new LongAdder();
+  private final RateLimit optionalRate;
   private final LongAdder optionalRefusalCount = new LongAdder();
 
   /** Whether work has to wait. A timer then runs every step. */
@@ -62,14 +63,12 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private volatile long sheddingEndMillis = Long.MIN_VALUE;
   private double virtualTime;
 
-  /** When the optional handshakes so far would have ended, had they arrived at their rate. */
-  private long optionalEndMillis = Long.MIN_VALUE;
-
   /** While {@code suspended}, only other hosts are admitted. */
   AdmissionController(Environment environment, LoadSignals signals, BooleanSupplier suspended) {
     this.suspended = suspended;
     this.environment = environment;
     this.signals = signals;
+    optionalRate = new RateLimit(environment.clock(), OPTIONAL_HANDSHAKES_PER_SECOND);
     for (WorkClass workClass : WorkClass.values()) {
       queues.put(workClass, new AdmissionQueue(workClass));
     }
@@ -108,7 +107,8 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
 
   @Override
   public boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse) {
-    if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL && !tryReserveOptionalHandshake()) {
+    if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL && (limiting || !optionalRate.tryAcquire())) {
+      optionalRefusalCount.increment();
       refuse.accept(AdmissionQueue.MAX_RETRY_AFTER_MILLIS);
       return true;
     }
@@ -144,17 +144,6 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
           .tag("class", queue.workClass.getLabel())
           .register(registry);
     }
-  }
-
-  private synchronized boolean tryReserveOptionalHandshake() {
-    long nowMillis = getNowMillis();
-    if (limiting || optionalEndMillis >= nowMillis + 1_000) {
-      optionalRefusalCount.increment();
-      return false;
-    }
-    optionalEndMillis =
-        Math.max(optionalEndMillis, nowMillis) + 1_000 / OPTIONAL_HANDSHAKES_PER_SECOND;
-    return true;
   }
 
   private synchronized double countWaiting(AdmissionQueue queue) {

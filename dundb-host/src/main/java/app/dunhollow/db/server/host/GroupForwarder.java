@@ -12,7 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The {@link EntryForwarder} of one group, on the host's {@link ReplicationSender}. */
 final class GroupForwarder implements EntryForwarder {
@@ -22,11 +22,20 @@ final class GroupForwarder implements EntryForwarder {
   /** A prefix of the log, and the number of the append that ended with it. */
   private record SentPrefix(long appendNumber, LogPosition prefix) {}
 
+  /** The number of hosts that have not failed one append. */
+  private static final class AppendState {
+    int hostCount;
+
+    AppendState(int hostCount) {
+      this.hostCount = hostCount;
+    }
+  }
+
   private final GroupId groupId;
   private final ReplicationSender sender;
   private final Executor executor;
   private final Runnable onReport;
-  private final Consumer<List<MachineId>> onUnconfirmed;
+  private final Supplier<HostedGroups.Listener> listener;
   private final Map<MachineId, SentPrefix> storedPrefixes = new HashMap<>(0);
   private LogPosition sentPrefix = LogPosition.getDefaultInstance();
   private long appendCount;
@@ -39,12 +48,12 @@ final class GroupForwarder implements EntryForwarder {
       ReplicationSender sender,
       Executor executor,
       Runnable onReport,
-      Consumer<List<MachineId>> onUnconfirmed) {
+      Supplier<HostedGroups.Listener> listener) {
     this.groupId = groupId;
     this.sender = sender;
     this.executor = executor;
     this.onReport = onReport;
-    this.onUnconfirmed = onUnconfirmed;
+    this.listener = listener;
   }
 
   @Override
@@ -77,6 +86,7 @@ final class GroupForwarder implements EntryForwarder {
             .build();
     sentPrefix = prefix;
     SentPrefix sent = new SentPrefix(++appendCount, prefix);
+    AppendState state = new AppendState(otherHosts.size());
     Endpoint spareHost = sender.selectSpareHost(otherHosts);
     for (Endpoint host : otherHosts) {
       pendingCount++;
@@ -84,7 +94,7 @@ final class GroupForwarder implements EntryForwarder {
           host,
           append,
           host.equals(spareHost),
-          stored -> executor.execute(() -> recordReport(host.id(), sent, stored)));
+          stored -> executor.execute(() -> recordReport(host.id(), sent, state, stored)));
     }
     return true;
   }
@@ -126,11 +136,11 @@ final class GroupForwarder implements EntryForwarder {
 
   @Override
   public void requestComparison(List<MachineId> hosts) {
-    onUnconfirmed.accept(hosts);
+    listener.get().onUnconfirmed(hosts);
   }
 
   /** The reports of one host can arrive in another order than their appends were sent. */
-  private void recordReport(MachineId host, SentPrefix sent, boolean stored) {
+  private void recordReport(MachineId host, SentPrefix sent, AppendState state, boolean stored) {
     pendingCount--;
     if (stored) {
       storedPrefixes.merge(
@@ -138,7 +148,8 @@ final class GroupForwarder implements EntryForwarder {
           sent,
           (known, added) -> known.appendNumber() > added.appendNumber() ? known : added);
     } else {
-      failed = true;
+      // Only the copy that a majority does not need can wait for the repair.
+      failed = failed || --state.hostCount == 0 || !listener.get().tryDeferAppend(host, groupId);
       storedPrefixes.remove(host);
     }
     onReport.run();

@@ -98,11 +98,7 @@ final class HostedGroup implements ReplicaListener {
             () -> owner.getListener().onCommitFailed(groupId));
     forwarder =
         new GroupForwarder(
-            groupId,
-            owner.getSender(),
-            this::tryExecute,
-            this::requestPass,
-            hosts -> owner.getListener().onUnconfirmed(hosts));
+            groupId, owner.getSender(), this::tryExecute, this::requestPass, owner::getListener);
     replica = Replica.forHost(machine, groupId, this.store, policy, forwarder, this);
     head = new HeadReplica(machine, groupId, this.store, policy, forwarder);
   }

@@ -45,6 +45,11 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     /** A group has ended its sync although the reachable {@code hosts} may lack its entries. */
     default void onUnconfirmed(List<MachineId> hosts) {}
 
+    /** See {@link MissedAppends#tryDefer}. */
+    default boolean tryDeferAppend(MachineId owner, GroupId groupId) {
+      return false;
+    }
+
     /** This host stores the group, and the group's records do not name it as a host. */
     default void onNotOwned(GroupId groupId) {}
   }
@@ -91,6 +96,11 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   /** Passes to {@code callback}, on any thread, whether the prefix of {@code append} is on disk. */
   void appendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
     GroupId groupId = new GroupId(append.getGroupId());
+    if (policy.isAwaitingRepair(groupId) && !groups.containsKey(groupId)) {
+      // The engine would load only to find the same gap.
+      callback.accept(false);
+      return;
+    }
     for (int lookupCount = 0; lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
       if (getGroupForPeer(groupId).tryAppendFromHost(host, append, callback)) {
         return;

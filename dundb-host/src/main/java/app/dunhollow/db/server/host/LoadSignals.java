@@ -8,5 +8,4 @@ import java.util.function.LongSupplier;
  * @param queueDelayMillis how long the oldest task or packet has waited for a thread
  * @param unsentBytes the messages that wait for the network
  */
-public record LoadSignals(LongSupplier queueDelayMillis, LongSupplier unsentBytes) {
-}
+public record LoadSignals(LongSupplier queueDelayMillis, LongSupplier unsentBytes) {}

@@ -19,6 +19,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   final SummaryReceiver receiver;
   final Scrubber scrubber;
   private final PolicyRefresher refresher;
+  private final MissedAppends missedAppends;
 
   Maintenance(Machine machine, MaintenanceContext context) {
     this.context = context;
@@ -29,6 +30,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     receiver = new SummaryReceiver(context, index, repairQueue);
     scrubber = new Scrubber(machine, context, index, repairQueue);
     refresher = new PolicyRefresher(context);
+    missedAppends = new MissedAppends(context, publisher);
   }
 
   /** {@code digestListener} learns of the same changes as the index. */
@@ -47,7 +49,10 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
         !context.peers().isSelfListed()
             || context.policy().countComparedHosts() >= context.peers().listPeers().size();
     return Math.max(
-        compared && !publisher.isScanPending() && !context.storage().hasRecentWriteFailure()
+        compared
+                && !publisher.isScanPending()
+                && !missedAppends.isPending()
+                && !context.storage().hasRecentWriteFailure()
             ? 0
             : 1,
         context.policy().getPendingGroupCount() + scrubber.getCorruptGroupCount());
@@ -94,6 +99,11 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   @Override
   public void onUnconfirmed(List<MachineId> hosts) {
     context.executor().execute(() -> publisher.requestDelayedScan(hosts));
+  }
+
+  @Override
+  public boolean tryDeferAppend(MachineId owner, GroupId groupId) {
+    return missedAppends.tryDefer(owner, groupId);
   }
 
   @Override

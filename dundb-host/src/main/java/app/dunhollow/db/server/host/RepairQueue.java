@@ -13,11 +13,13 @@ import app.dunhollow.db.server.proto.FleetResponse;
 import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +54,7 @@ final class RepairQueue {
 
   private final MaintenanceContext context;
   private final GroupCopier copier;
-  private final Queue<Task> sessionTasks = new ArrayDeque<>();
+  private final Deque<Task> sessionTasks = new ArrayDeque<>();
 
   /** By source, in the order of their turns. No queue is empty. */
   private final Map<MachineId, Queue<Task>> copyTasks = new LinkedHashMap<>();
@@ -146,6 +148,9 @@ final class RepairQueue {
   private void queueTask(Task task) {
     if (task.source() != null && !sessionOnlyTasks.contains(task) && findDigest(task) == null) {
       copyTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()).add(task);
+    } else if (context.groups().getLoadedGroupIds().contains(task.groupId())) {
+      // Devices may be waiting for its entries.
+      sessionTasks.addFirst(task);
     } else {
       sessionTasks.add(task);
     }
@@ -269,6 +274,7 @@ final class RepairQueue {
     MachineId source = task.source();
     if (source != null) {
       HostEpoch epoch = context.policy().getEpoch();
+      ByteString announcedDigest = sourceDigests.get(task);
       context
           .peers()
           .callPeer(
@@ -279,7 +285,11 @@ final class RepairQueue {
                 if (done) {
                   epoch.markFetched(groupId, source);
                 }
-                finishSession(task, done, isUnderLoad(response));
+                // A summary that has arrived meanwhile may name entries that the session missed.
+                boolean superseded =
+                    !Objects.equals(announcedDigest, sourceDigests.get(task))
+                        && !removeUnlessRequired(task);
+                finishSession(task, done && !superseded, isUnderLoad(response));
               });
     } else {
       var unused =

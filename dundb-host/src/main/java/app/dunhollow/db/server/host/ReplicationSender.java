@@ -149,7 +149,10 @@ final class ReplicationSender implements MeterBinder {
     }
 
     synchronized boolean tryAdd(Append unnumbered, boolean spare, Consumer<Boolean> callback) {
-      if (closed || pendingBytes > MAX_PENDING_BYTES) {
+      // Late appends stay in the stream's queue, which must not grow while the host lags.
+      boolean lagging =
+          reportDelayMillis >= REPORT_TIMEOUT_MILLIS && stream != null && !stream.isWritable();
+      if (closed || lagging || pendingBytes > MAX_PENDING_BYTES) {
         return false;
       }
       if (!spare && !batchQueued) {

@@ -6,9 +6,16 @@ import app.dunhollow.db.transport.wire.DialPurpose;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the devices of a slow or returning host ask of the fleet. */
 class HostFailoverTest {
+  enum Fault {
+    SLOW_DISK,
+    CUT
+  }
+
   private final VirtualFleet fleet = new VirtualFleet(3);
   private final VirtualFleet.VirtualHost host = fleet.hosts.get(0);
 
@@ -36,6 +43,53 @@ class HostFailoverTest {
     assertThat(devices).allMatch(device -> device.replica.getStatus().caughtUp());
     assertThat(countReconnects() - sessionCount)
         .isEqualTo(devices.stream().filter(this::prefersHost).count());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void ownerThatFailsManyAppendsCostsFewSessionsAndStillGetsEveryWrite(Fault fault) {
+    List<VirtualDevice> devices =
+        fleet.foundOfflineGroups(300).stream().filter(device -> !prefersHost(device)).toList();
+    devices.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(30_000);
+    double loadCount = countOtherEngineLoads();
+
+    switch (fault) {
+      case SLOW_DISK -> host.setWriterPaused(true);
+      case CUT -> fleet.network.isolateMachine(host.transport);
+    }
+    devices.forEach(device -> device.writeText("second"));
+    fleet.scheduler.advanceTime(200);
+    assertThat(devices).allMatch(device -> device.replica.getStatus().replicated());
+    fleet.scheduler.advanceTime(2_200);
+
+    // Each of two hosts has a budget, which refills meanwhile, and a session loads both engines.
+    assertThat(countOtherEngineLoads() - loadCount)
+        .isLessThanOrEqualTo(2 * 2 * 1.25 * MissedAppends.SESSIONS_PER_SECOND);
+    host.setWriterPaused(false);
+    fleet.network.healAllLinks();
+    fleet.awaitSettled(devices);
+  }
+
+  @Test
+  void ownerThatRefusesManyAppendsFetchesThemWithinSeconds() {
+    List<VirtualDevice> devices =
+        fleet.foundOfflineGroups(300).stream().filter(device -> !prefersHost(device)).toList();
+    devices.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(30_000);
+
+    host.storage.full = true;
+    devices.forEach(device -> device.writeText("second"));
+    fleet.scheduler.advanceTime(200);
+    host.storage.full = false;
+    fleet.scheduler.advanceTime(8_000);
+
+    assertThat(devices)
+        .allMatch(
+            device ->
+                host.storage
+                    .findDigest(device.groupId)
+                    .equals(fleet.hosts.get(1).storage.findDigest(device.groupId)));
   }
 
   @Test
@@ -69,6 +123,13 @@ class HostFailoverTest {
 
   private boolean prefersHost(VirtualDevice device) {
     return fleet.listOwners(device.groupId).get(0).equals(host);
+  }
+
+  private double countOtherEngineLoads() {
+    return fleet.hosts.stream()
+        .skip(1)
+        .mapToDouble(each -> each.meters.get("dundb.engine.loads").functionCounter().count())
+        .sum();
   }
 
   private long countReconnects() {

@@ -180,7 +180,7 @@ class ReplicationStreamTest {
             new ReplicationSender(owners.get(0).machine, policy),
             reports::add,
             () -> {},
-            hosts -> {});
+            () -> new HostedGroups.Listener() {});
     Endpoint target = owners.get(1).entry.endpoint();
     EntryLog log = readLog();
     forwarder.tryForward(log, log.getEnd(), List.of(target));

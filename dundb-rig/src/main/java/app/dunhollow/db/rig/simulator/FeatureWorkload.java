@@ -44,7 +44,10 @@ final class FeatureWorkload {
         choices -> choices.pickOne(world.devices).release.invalidateNextSnapshot(choices));
     runAction(Feature.MIXED_RELEASES, 10, world.releases::changeRelease);
     if (fleet != null) {
-      runAction(Feature.OVERLOADED_HOSTS, 15, choices -> choices.pickOne(world.hosts).overload.start(choices));
+      runAction(
+          Feature.OVERLOADED_HOSTS,
+          15,
+          choices -> choices.pickOne(world.hosts).overload.start(choices));
       runAction(Feature.FLEET_CHANGES, 5, fleet::changeFleet);
     }
   }

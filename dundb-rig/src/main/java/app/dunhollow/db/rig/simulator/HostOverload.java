@@ -1,9 +1,10 @@
 package app.dunhollow.db.rig.simulator;
 
 import static java.util.Objects.requireNonNull;
-import app.dunhollow.db.transport.wire.DialPurpose;
-import app.dunhollow.db.transport.session.HandshakeAdmission;
+
 import app.dunhollow.db.server.host.LoadSignals;
+import app.dunhollow.db.transport.session.HandshakeAdmission;
+import app.dunhollow.db.transport.wire.DialPurpose;
 import org.jspecify.annotations.Nullable;
 
 /**

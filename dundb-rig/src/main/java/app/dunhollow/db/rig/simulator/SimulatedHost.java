@@ -73,7 +73,8 @@ final class SimulatedHost extends SimulatedMachine {
     if (diskCreatedAtMillis == null) {
       diskCreatedAtMillis = machine.startedAtMillis();
     }
-    HostService service = new HostService(
+    HostService service =
+        new HostService(
             machine.withDiskCreatedAt(diskCreatedAtMillis),
             getHostList(),
             new SimulatedHostStorage(this),
