@@ -59,6 +59,7 @@ The protocol's two halves have tests in virtual time; no test on sockets loses a
 
 With the real build, seeds 11, 12 and 13 had no violation: 8 devices in 4 processes, 30 such groups, 10-300 ms of delay, and 120 s each on a busy machine. Together they had 3,116 acknowledged writes,
 27 kills of devices, 13 of hosts, and 8 erased or restored disks. At least 18 of the kills hit a process with dormant groups. Seeds 11 and 12 had first ended with an error of the test, which expected a dormant group on a device that it had erased.
+Seed 14 had no violation either.
 
 ## Not done
 

@@ -91,11 +91,43 @@ Seconds from `joinGroup`, 3 s after `open`, over loopback; medians of three. The
 `JoinWarmUp` has 1,000 rows, because a larger one is still compiling on one core when the join begins. [Its predecessor](cold-start.md) started at once, and competed with a join that
 did the same. This one waits 0.3 s. It adds about a second of CPU on one core.
 
+## A later measurement
+
+Since the first table, `dundb join` calls `Device.preload` before picocli, and a joiner inserts its rows without lookups (778ceda2). By itself, the first moved the first packet from 0.35 to 0.27 s, and the end of
+20,000 rows on four cores from 1.12 (at most 1.29) to 1.05 s (at most 1.19), in four joins each on reserved cores.
+
+The table has every join, in seconds, alternating with 42a1f311. On the idle machine, 74ca41ab ran with five invocations at a time. A timeout of 85 s cut off many of them, and all with a pause, so few joins remain.
+Those with 20,000 rows had no CPU steal and an emulator that was late by at most 0.12 s. The reserved cores were eight of a busy machine, with 2b6df7b9, at most 0.6% of steal, and 0.10 s.
+
+| Program, 20,000 rows | Cores | Idle machine: 42a1f311 | Now | Ratio | Reserved cores: 42a1f311 | Now | Ratio |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| App | 4 | 2.17, 2.23, 2.28, 2.57 | 1.42, 1.46 | 0.64 | 1.83, 2.22, 2.37, 2.76 | 1.20, 1.21 | 0.53 |
+| | 1 | 4.56, 5.11, 5.12, 5.36 | 3.43, 3.63 | 0.69 | 4.74, 4.85, 5.26, 5.30 | 3.04, 3.95 | 0.69 |
+| `dundb join` | 4 | 2.76, 2.84 | 1.27, 1.32 | 0.46 | 2.44, 2.59, 2.65, 2.71 | 1.10, 1.22 | 0.44 |
+| | 1 | 5.74, 5.91 | 2.02, 2.23 | 0.36 | 5.78, 6.00, 6.25, 6.69 | 1.59, 1.73 | 0.27 |
+| App with `-XX:TieredStopAtLevel=1` | 4 | 1.87-2.11 | 1.12, 1.35 | | | | |
+| | 1 | 2.95-3.41 | 2.19, 2.31 | | | | |
+
+With 500 rows on the idle machine, the new build's runs had 2 to 13% of steal, and those of 42a1f311 at most 0.5%. The app took 0.92-1.46 s against 1.63-2.66 s on four cores, and 2.42-2.96 s against 4.01-5.34 s on one.
+`dundb join` took 0.75-1.06 s against 2.09-3.07 s, and 1.38-1.85 s against 4.05-6.39 s. Those ratios, 0.56, 0.58, 0.40 and 0.35, all miss their goals. The steal makes them unreliable, but a regression is not excluded: repeat this first.
+
+The app's CPU time on one core with 20,000 rows, from three joins before 778ceda2:
+
+| Thread | Share | Mostly |
+| --- | --- | --- |
+| Optimizing compiler | 35% | |
+| The group's executor | 18% | Installing rows; SQLite itself is a quarter of it |
+| First compiler | 14% | |
+| Preloader | 11% | Loading and verifying classes |
+| Network | 10% | Decrypting and acknowledging packets |
+| The app's thread | 7% | Opening the device and the group's file |
+| Background | 6% | Decoding chunks, and the native libraries |
+
 ## What stands in the way
 
 - With default options, 20,000 rows miss the goal of half: the compilers take 49% of the CPU, and the optimizing one finishes most of its methods too late to help. A library cannot
-  turn it off. The rest is flat: of 4.1 s, the snapshot's installation took 0.57, the network thread 0.43 and the class loading 0.35.
-- picocli takes about a sixth of `dundb join`'s CPU outside the compiler, before anything else can start. Its class files are too old for a dynamic archive.
+  turn it off; an app that does takes 2.25 s instead of 3.53 s on one core, which is 0.44 of the default time of 42a1f311. The rest is flat: of 4.1 s, the snapshot's installation took 0.57, the network thread 0.43 and the class loading 0.35.
+- picocli takes about a sixth of `dundb join`'s CPU outside the compiler, and only the preloading overlaps it. Its class files are too old for a dynamic archive.
   A static archive holds them, and saved 12% of the CPU before the join in one trial on busy cores. It needs a second step, and a JVM that rejects it loses the JDK's own archive too.
 - The other commands still serve HTTP to themselves. In `dundb sql`, the JDK's HTTP client alone takes a tenth of the CPU outside the compiler.
 - Nothing here has run on Android, where the build does most of this work.
