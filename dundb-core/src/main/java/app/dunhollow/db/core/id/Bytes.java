@@ -10,9 +10,21 @@ import org.bouncycastle.util.encoders.Hex;
 /** Conversions of immutable byte strings. */
 public final class Bytes {
   /** Unsigned lexicographic order, which is also the key order of every store. */
-  public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+  public static final Comparator<ByteString> ORDER = Bytes::compareUnsigned;
 
   private Bytes() {}
+
+  /** The comparator of the protobuf library allocates two iterators. */
+  private static int compareUnsigned(ByteString first, ByteString second) {
+    int commonSize = Math.min(first.size(), second.size());
+    for (int index = 0; index < commonSize; index++) {
+      int difference = (first.byteAt(index) & 0xFF) - (second.byteAt(index) & 0xFF);
+      if (difference != 0) {
+        return difference;
+      }
+    }
+    return first.size() - second.size();
+  }
 
   /** Wraps {@code array} without a copy. The caller must not modify it afterward. */
   public static ByteString wrap(byte[] array) {

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 
 /**
  * Ties an invitation to the commits that its inviter held. The order of the log normally does that,
@@ -26,7 +27,10 @@ public final class InviterCommits {
   public static boolean areHeld(ReplicaState state, ByteString invitationId) {
     Membership membership = state.getMembership();
     InvitationRecord invitation = membership.getInvitationRecord(invitationId);
-    return listSequences(state, membership.getInviter(invitationId)).entrySet().stream()
+    return listSequences(
+            state, membership.getInviter(invitationId), invitation::containsCommitSequences)
+        .entrySet()
+        .stream()
         .allMatch(
             held -> held.getValue() >= invitation.getCommitSequencesOrDefault(held.getKey(), 0));
   }
@@ -36,7 +40,7 @@ public final class InviterCommits {
     if (!Membership.isInvitationRecord(record)) {
       return record;
     }
-    Map<Long, Long> sequences = listSequences(state, inviter);
+    Map<Long, Long> sequences = listSequences(state, inviter, authorKey -> true);
     sequences.values().removeIf(sequence -> sequence == 0);
     ControlRecord content = RefusedInputException.parseInput(ControlRecord.parser(), record);
     InvitationRecord.Builder invitation =
@@ -56,10 +60,12 @@ public final class InviterCommits {
     return author.bytes().asReadOnlyByteBuffer().getLong();
   }
 
-  private static Map<Long, Long> listSequences(ReplicaState state, MachineId inviter) {
+  private static Map<Long, Long> listSequences(
+      ReplicaState state, MachineId inviter, LongPredicate includesAuthor) {
     Map<Long, Long> sequences = new TreeMap<>();
     for (MachineId author : state.getMembership().listAdmittedDevices()) {
-      if (state.getMembership().acceptsCommit(author, false, inviter)) {
+      if (includesAuthor.test(toAuthorKey(author))
+          && state.getMembership().acceptsCommit(author, false, inviter)) {
         long sequence =
             state.getAncestry().getTips(new ChainId(author, false)).stream()
                 .mapToLong(EntryId::sequence)
