@@ -79,6 +79,7 @@ final class HeadReplica {
   /** When the delayed admissions must be forwarded, or {@link Long#MAX_VALUE}. */
   private long forwardingMillis = Long.MAX_VALUE;
 
+  private boolean eventWasLocal;
   private boolean snapshotDue;
   private int deviceCount;
 
@@ -209,7 +210,11 @@ final class HeadReplica {
     }
     boolean activates = session.isActivatedBy(message);
     if (!activates && !HeadSession.needsHead(message)) {
-      return session.tryHandle(message, null);
+      boolean wasJoining = session.isJoining();
+      boolean handled = session.tryHandle(message, null);
+      eventWasLocal =
+          !message.hasState() && !session.isReplyOwed() && wasJoining == session.isJoining();
+      return handled;
     }
     GroupHead loaded = loadHead();
     if (loaded == null) {
@@ -262,6 +267,16 @@ final class HeadReplica {
     session.getStream().setSession(null);
     session.getStream().getStream().close();
     sessions.remove(session);
+  }
+
+  /**
+   * Call after each event. Returns false if that has only recorded a device's positions, so that
+   * the reports of a large group's devices do not each visit all sessions.
+   */
+  boolean takePassRequest() {
+    boolean needed = !eventWasLocal;
+    eventWasLocal = false;
+    return needed;
   }
 
   /** Returns whether nothing may be sent before a commit. */
@@ -353,6 +368,7 @@ final class HeadReplica {
     sessions.stream().filter(each -> each.getStream().isSuspected()).forEach(this::closeSession);
     List<HeadSession> handedOver = List.copyOf(sessions);
     sessions.clear();
+    eventWasLocal = false;
     unloadHead();
     if (!handedOver.isEmpty() && !hasCaughtUp()) {
       // A new host list or a returning owner does not void what the summaries proved for the group.

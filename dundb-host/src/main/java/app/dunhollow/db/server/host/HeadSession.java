@@ -154,9 +154,14 @@ final class HeadSession {
     return join != null;
   }
 
+  /** Returns whether a pass would send something although the log and the routes are unchanged. */
+  boolean isReplyOwed() {
+    return batchOwed || exchanges.isReplyOwed();
+  }
+
   /** Returns whether the new entries can wait for this device while others are joining. */
   boolean canHoldFanOut() {
-    return opening == null && !isJoining() && !batchOwed && !exchanges.isReplyOwed();
+    return opening == null && !isJoining() && !isReplyOwed();
   }
 
   MachineId getPeer() {

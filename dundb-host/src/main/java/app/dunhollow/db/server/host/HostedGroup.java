@@ -234,7 +234,11 @@ final class HostedGroup implements ReplicaListener {
   private void dispatchEvent(BooleanSupplier headEvent, Runnable engineEvent) {
     if (engineStreams == null && !replica.isClosed() && tryHead(headEvent)) {
       lastUseMillis = clock.getMonotonicMillis();
-      requestPass();
+      if (head.takePassRequest()) {
+        requestPass();
+      } else {
+        scheduleTimer(QUIET_MILLIS);
+      }
     } else {
       runWithEngine(engineEvent);
     }

@@ -32,6 +32,11 @@ public final class LevelReporter implements SyncComponent {
   /** On a host: the latest {@code ready_hosts} of each session that has queried. */
   private final Map<SyncSession, List<ByteString>> reportedHosts = new LinkedHashMap<>(0);
 
+  /** The sessions whose devices have been recorded on {@link #sightingDay}; some have ended. */
+  private final Set<SyncSession> sightedSessions = new HashSet<>(0);
+
+  private long sightingDay;
+
   /** {@code hostPolicy} is null on a device. */
   public LevelReporter(
       ReplicaState state,
@@ -69,11 +74,18 @@ public final class LevelReporter implements SyncComponent {
       reportedHosts.clear();
       return;
     }
+    long day = sightings.getPresentDay();
+    if (day != sightingDay || sightedSessions.size() > 2 * sessions.size()) {
+      sightingDay = day;
+      sightedSessions.clear();
+    }
     for (SyncSession session : sessions) {
-      if (!session.isPeerHost()
+      if (!sightedSessions.contains(session)
+          && !session.isPeerHost()
           && session.isUsable()
           && !allowsLatestLevel(session.getChannel().getPeerFeatures())) {
         sightings.recordSighting(session.getPeer(), 0);
+        sightedSessions.add(session);
       }
     }
     reportedHosts.keySet().removeIf(session -> session.getChannel().isClosed());

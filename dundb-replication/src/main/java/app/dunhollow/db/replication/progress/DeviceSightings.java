@@ -30,6 +30,12 @@ public final class DeviceSightings {
     }
   }
 
+  /** Returns the day that {@link #recordSighting} counts from, or 0 if it records nothing. */
+  public long getPresentDay() {
+    ConfirmedClock.Interval now = state.getMachine().confirmedClock().readInterval();
+    return now == null ? 0 : toDay(now.latestMillis());
+  }
+
   /** Returns a device's {@code cursor} after {@link #recordSighting}. */
   public static CursorRecord addSighting(CursorRecord cursor, ConfirmedClock clock, long ageDays) {
     ConfirmedClock.Interval now = clock.readInterval();
