@@ -6,6 +6,7 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -18,14 +19,18 @@ import org.slf4j.LoggerFactory;
  * The owners and a hash of the digest of every stored group, and for each other host the sums of
  * the hashes that the two share, by bucket. A bucket is a range of group ids. So two hosts can
  * compare millions of groups without reading or ranking any. It takes 32 bytes per group, and is
- * built by one scan after each start and each new host list. Confined to the maintenance executor,
- * except where noted. See journal/bucket-digests.md.
+ * built by one parallel scan after each start and each new host list. Confined to the maintenance
+ * executor, except where noted. See journal/bucket-digests.md.
  */
 final class DigestIndex {
   static final int BUCKET_COUNT = 1 << 12;
 
   private static final Logger LOG = LoggerFactory.getLogger(DigestIndex.class);
   private static final int PAGE_SIZE = 1_024;
+
+  /** The ranges of ids that are loaded at once. Reconnects wait for the load after a start. */
+  private static final int MAX_RANGE_COUNT = 16;
+
   private static final long RETRY_DELAY_MILLIS = 3_000;
 
   /** A group that changes several times within this delay is read once. */
@@ -36,6 +41,11 @@ final class DigestIndex {
   private final AtomicBoolean updateScheduled = new AtomicBoolean();
   private final List<Runnable> loadListeners = new ArrayList<>();
   private volatile PlacedGroups groups;
+
+  /** The index has a later digest of these groups than a page that is still being read. */
+  private Set<GroupId> updatedDuringLoad = new HashSet<>();
+
+  private int loadingRangeCount;
   private boolean loading = true;
   private boolean complete;
 
@@ -58,7 +68,13 @@ final class DigestIndex {
     loading = true;
     complete = false;
     groups = new PlacedGroups(context.policy().getHostList(), context.self());
-    loadPage(groups, ByteString.EMPTY);
+    updatedDuringLoad = new HashSet<>();
+    long pageCount = context.storage().getGroupCount() / PAGE_SIZE;
+    loadingRangeCount = (int) Math.min(MAX_RANGE_COUNT, Long.highestOneBit(pageCount | 1));
+    int rangeSize = BUCKET_COUNT / loadingRangeCount;
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket += rangeSize) {
+      requestPage(groups, getBucketStart(bucket), bucket + rangeSize);
+    }
   }
 
   /** Returns whether the index is being built, and no read has failed so far. */
@@ -85,6 +101,9 @@ final class DigestIndex {
       GroupId groupId = iterator.next();
       // A change after the read adds the group again.
       iterator.remove();
+      if (!complete) {
+        updatedDuringLoad.add(groupId);
+      }
       try {
         groups.putGroup(groupId, context.storage().findDigest(groupId));
       } catch (StorageException e) {
@@ -116,30 +135,60 @@ final class DigestIndex {
     return groups.countGroupsWithOwner(host -> !context.peers().isReachable(host));
   }
 
-  private void loadPage(PlacedGroups target, ByteString afterGroupId) {
+  /** Reads and ranks the next groups below {@code endBucket}. Runs on a background thread. */
+  private void loadPage(PlacedGroups target, ByteString afterGroupId, int endBucket) {
     if (!target.equals(groups)) {
       return;
     }
-    List<GroupSummary> page;
+    List<PlacedGroups.Row> rows = new ArrayList<>();
     try {
-      page = context.storage().listSummaries(afterGroupId, PAGE_SIZE);
+      for (GroupSummary summary : context.storage().listSummaries(afterGroupId, PAGE_SIZE)) {
+        GroupId groupId = new GroupId(summary.getGroupId());
+        if (computeBucket(groupId) < endBucket) {
+          rows.add(target.computeRow(groupId, summary.getDigest()));
+        }
+      }
     } catch (StorageException e) {
       LOG.error("Cannot list the stored groups: cause={}", e.getMessage());
-      context.executor().schedule(RETRY_DELAY_MILLIS, () -> loadPage(target, afterGroupId));
-      notifyListeners();
+      context
+          .executor()
+          .schedule(RETRY_DELAY_MILLIS, () -> requestPage(target, afterGroupId, endBucket));
+      context.executor().execute(() -> notifyListeners(target));
       return;
     }
-    page.forEach(
-        summary -> target.putGroup(new GroupId(summary.getGroupId()), summary.getDigest()));
-    if (page.size() == PAGE_SIZE) {
-      context.executor().execute(() -> loadPage(target, page.get(PAGE_SIZE - 1).getGroupId()));
-      return;
-    }
-    complete = true;
-    notifyListeners();
+    context.executor().execute(() -> storePage(target, rows, endBucket));
   }
 
-  private void notifyListeners() {
+  private void requestPage(PlacedGroups target, ByteString afterGroupId, int endBucket) {
+    context
+        .executor()
+        .getScheduler()
+        .executeInBackground(() -> loadPage(target, afterGroupId, endBucket));
+  }
+
+  private void storePage(PlacedGroups target, List<PlacedGroups.Row> rows, int endBucket) {
+    if (!target.equals(groups)) {
+      return;
+    }
+    if (rows.size() == PAGE_SIZE) {
+      requestPage(target, rows.get(PAGE_SIZE - 1).groupId().bytes(), endBucket);
+    }
+    for (PlacedGroups.Row row : rows) {
+      if (!updatedDuringLoad.contains(row.groupId())) {
+        target.putRow(row);
+      }
+    }
+    if (rows.size() < PAGE_SIZE && --loadingRangeCount == 0) {
+      complete = true;
+      updatedDuringLoad = new HashSet<>();
+      notifyListeners(target);
+    }
+  }
+
+  private void notifyListeners(PlacedGroups target) {
+    if (!target.equals(groups)) {
+      return;
+    }
     loading = false;
     // A new list may arrive before a listener's turn.
     loadListeners.forEach(listener -> context.executor().execute(() -> runWhenLoaded(listener)));

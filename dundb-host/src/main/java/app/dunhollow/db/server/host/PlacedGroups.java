@@ -30,6 +30,9 @@ final class PlacedGroups {
   private static final int HASH_OFFSET = 2;
   private static final int OWNERS_OFFSET = 3;
 
+  /** A group's hash and its packed owners. */
+  record Row(GroupId groupId, long hash, int owners) {}
+
   /** The groups that this host and one other both own. */
   private static final class SharedGroups {
     final long[] sums = new long[DigestIndex.BUCKET_COUNT];
@@ -58,26 +61,34 @@ final class PlacedGroups {
     Arrays.fill(buckets, new long[0]);
   }
 
+  /** Does the costly part of adding a group. Any thread. */
+  Row computeRow(GroupId groupId, ByteString digest) {
+    return new Row(groupId, computeHash(groupId, digest), computeOwners(groupId));
+  }
+
+  void putRow(Row row) {
+    int bucket = DigestIndex.computeBucket(row.groupId());
+    int rowIndex = findRow(bucket, row.groupId());
+    if (rowIndex < 0) {
+      rowIndex = -rowIndex - 1;
+      insertRow(bucket, rowIndex, row.groupId(), row.owners());
+    }
+    setHash(bucket, rowIndex, row.hash());
+  }
+
   /** {@code digest} is null if the group is not stored. */
   void putGroup(GroupId groupId, @Nullable ByteString digest) {
     int bucket = DigestIndex.computeBucket(groupId);
     int rowIndex = findRow(bucket, groupId);
-    if (rowIndex < 0 && digest == null) {
-      return;
+    if (rowIndex >= 0) {
+      setHash(bucket, rowIndex, digest == null ? 0 : computeHash(groupId, digest));
+    } else if (digest != null) {
+      putRow(computeRow(groupId, digest));
     }
-    if (rowIndex < 0) {
-      rowIndex = -rowIndex - 1;
-      insertRow(bucket, rowIndex, groupId);
-    }
-    long[] rows = buckets[bucket];
-    int offset = rowIndex * ROW_LENGTH;
-    int owners = (int) rows[offset + OWNERS_OFFSET];
-    long hash = digest == null ? 0 : computeHash(groupId, digest);
-    long difference = hash - rows[offset + HASH_OFFSET];
-    rows[offset + HASH_OFFSET] = hash;
-    listSharedGroups(owners).forEach(shared -> shared.sums[bucket] += difference);
-    if (digest == null) {
-      countGroup(owners, -1);
+    if (rowIndex >= 0 && digest == null) {
+      long[] rows = buckets[bucket];
+      int offset = rowIndex * ROW_LENGTH;
+      countGroup((int) rows[offset + OWNERS_OFFSET], -1);
       foreignGroupIds.remove(groupId);
       int end = rowCounts[bucket]-- * ROW_LENGTH;
       System.arraycopy(rows, offset + ROW_LENGTH, rows, offset, end - offset - ROW_LENGTH);
@@ -161,7 +172,7 @@ final class PlacedGroups {
     return -start - 1;
   }
 
-  private void insertRow(int bucket, int rowIndex, GroupId groupId) {
+  private void insertRow(int bucket, int rowIndex, GroupId groupId, int owners) {
     int rowCount = rowCounts[bucket]++;
     if (buckets[bucket].length == rowCount * ROW_LENGTH) {
       buckets[bucket] = Arrays.copyOf(buckets[bucket], (rowCount + 1 + rowCount / 8) * ROW_LENGTH);
@@ -169,21 +180,36 @@ final class PlacedGroups {
     long[] rows = buckets[bucket];
     int offset = rowIndex * ROW_LENGTH;
     System.arraycopy(rows, offset, rows, offset + ROW_LENGTH, rowCount * ROW_LENGTH - offset);
-    List<MachineId> ownerIds = hostList.selectHostIds(groupId);
-    int owners = 0;
-    for (int number :
-        ownerIds.stream().mapToInt(id -> hostNumbers.getOrDefault(id, 0)).sorted().toArray()) {
-      owners = owners << OWNER_BITS | number;
-    }
     ByteBuffer id = groupId.bytes().asReadOnlyByteBuffer();
     rows[offset] = id.getLong();
     rows[offset + 1] = id.getLong();
     rows[offset + HASH_OFFSET] = 0;
     rows[offset + OWNERS_OFFSET] = owners;
     countGroup(owners, 1);
-    if (!ownerIds.contains(self)) {
+    if (!unpackOwners(owners).contains(self)) {
       foreignGroupIds.add(groupId);
     }
+  }
+
+  private void setHash(int bucket, int rowIndex, long hash) {
+    long[] rows = buckets[bucket];
+    int offset = rowIndex * ROW_LENGTH;
+    long difference = hash - rows[offset + HASH_OFFSET];
+    rows[offset + HASH_OFFSET] = hash;
+    listSharedGroups((int) rows[offset + OWNERS_OFFSET])
+        .forEach(shared -> shared.sums[bucket] += difference);
+  }
+
+  private int computeOwners(GroupId groupId) {
+    int owners = 0;
+    for (int number :
+        hostList.selectHostIds(groupId).stream()
+            .mapToInt(id -> hostNumbers.getOrDefault(id, 0))
+            .sorted()
+            .toArray()) {
+      owners = owners << OWNER_BITS | number;
+    }
+    return owners;
   }
 
   private void countGroup(int owners, int change) {

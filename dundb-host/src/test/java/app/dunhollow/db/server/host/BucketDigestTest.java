@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
+import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.SortedMap;
@@ -41,6 +43,50 @@ class BucketDigestTest {
     fleet.scheduler.advanceTime(SummaryPublisher.SCAN_INTERVAL_MILLIS + 10_000);
 
     assertThat(fleet.hosts).allMatch(host -> host.storage.listedCount == 0);
+  }
+
+  @Test
+  void indexThatIsLoadedInSeveralRangesEqualsThoseOfTheOtherHosts() {
+    fleet.hosts.get(0).kill();
+    fleet.hosts.forEach(host -> host.storage.listedCount = 0);
+
+    fleet.hosts.get(0).start();
+    fleet.awaitSettled(founders);
+    fleet.scheduler.advanceTime(10_000);
+
+    assertThat(fleet.hosts.subList(1, 5)).allMatch(host -> host.storage.listedCount == 0);
+  }
+
+  @Test
+  void pageThatWasReadBeforeAChangeDoesNotUndoIt() {
+    VirtualHost host = fleet.hosts.get(0);
+    FleetPolicy policy = new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL);
+    SerialExecutor executor = new SerialExecutor(fleet.scheduler);
+    GroupCommitter committer = new GroupCommitter(host.storage, fleet.scheduler, fleet.scheduler);
+    DigestIndex index =
+        new DigestIndex(
+            new MaintenanceContext(
+                host.key.getId(),
+                fleet.scheduler,
+                policy,
+                host.storage,
+                new HostedGroups(host.machine, policy, host.storage::getStore, committer),
+                new FleetPeers(host.machine, policy, executor, list -> {}),
+                executor,
+                () -> false));
+    GroupSummary first = host.storage.listSummaries(ByteString.EMPTY, 1).get(0);
+    GroupId groupId = new GroupId(first.getGroupId());
+    executor.acquire();
+    index.startLoad();
+    fleet.scheduler.advanceTime(1);
+
+    host.storage.eraseGroup(groupId);
+    index.markChanged(groupId);
+    index.getCurrentGroups();
+    executor.release();
+    fleet.waitUntil(index::isComplete);
+
+    assertThat(index.getCurrentGroups().containsSummary(first)).isFalse();
   }
 
   @ParameterizedTest
