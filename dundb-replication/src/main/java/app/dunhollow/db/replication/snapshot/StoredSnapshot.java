@@ -181,7 +181,9 @@ public final class StoredSnapshot {
   /** Records whether {@code joiner} may resume a transfer of this snapshot. */
   public void setJoinPending(MachineId joiner, boolean pending, long wallMillis) {
     List<ByteString> joiners = new ArrayList<>(state.getPendingJoinersList());
-    boolean wasPending = joiners.remove(joiner.bytes());
+    // A full list stands for every joiner, because each pass would otherwise replace an element.
+    boolean wasPending =
+        joiners.remove(joiner.bytes()) || (pending && joiners.size() >= MAX_PENDING_JOINER_COUNT);
     boolean renewalDue =
         pending
             && Math.abs(wallMillis - state.getPendingJoinWallMillis()) > JOIN_RETENTION_MILLIS / 2;
