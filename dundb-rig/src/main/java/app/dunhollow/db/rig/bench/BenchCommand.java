@@ -2,6 +2,7 @@ package app.dunhollow.db.rig.bench;
 
 import app.dunhollow.db.rig.fleetbench.FleetBenchCommand;
 import app.dunhollow.db.rig.fleetbench.FleetReportCommand;
+import app.dunhollow.db.rig.groupbench.ClassroomBenchCommand;
 import app.dunhollow.db.rig.groupbench.GroupBenchCommand;
 import app.dunhollow.db.rig.handshake.HandshakeBenchCommand;
 import app.dunhollow.db.rig.relaybench.RelayBenchCommand;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
       RelayBenchCommand.class,
       HealBenchCommand.class,
       GroupBenchCommand.class,
+      ClassroomBenchCommand.class,
       IdleBenchCommand.class,
       LinkBenchCommand.class,
       FleetBenchCommand.class,

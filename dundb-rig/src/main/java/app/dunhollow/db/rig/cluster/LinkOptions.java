@@ -13,7 +13,6 @@ import app.dunhollow.db.rig.network.LinkProfile.Rates;
 import app.dunhollow.db.rig.network.NetworkEmulator;
 import app.dunhollow.db.rig.network.packet.PacketNetwork;
 import app.dunhollow.db.rig.network.packet.PacketNetwork.TcpSettings;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -66,6 +65,11 @@ public final class LinkOptions {
         description = "Blocks each UDP flow once the device has received N of its packets.")
     @Nullable Integer udpPacketLimit;
 
+    @Option(
+        names = "--site-mbit",
+        description = "A school's shared downlink; its uplink has a third.")
+    double siteMegabits = LinkProfile.DEFAULT_SITE_MEGABITS;
+
     @Option(names = "--server-tcp", description = "TCP congestion control of hosts and relays.")
     String congestionControl = TcpSettings.DEFAULT.congestionControl();
 
@@ -116,7 +120,7 @@ public final class LinkOptions {
     PacketOptions options = requireNonNullElse(packetOptions, new PacketOptions());
     LinkProfile base =
         isPacketLevel()
-            ? findProfile(options.profileName)
+            ? LinkProfile.findByName(options.profileName)
             : LinkProfile.create("byte-level", 0, BYTE_LEVEL_RATES, 0, Impairments.NONE);
     String bandwidthName = "--bandwidth-mbit";
     double down = selectValue(bandwidthName, bandwidthMegabits, base.rates().downMegabits());
@@ -146,8 +150,11 @@ public final class LinkOptions {
 
   public PacketNetwork createPacketNetwork(long seed) {
     PacketOptions options = requireNonNull(packetOptions);
+    requireAtLeast("--site-mbit", options.siteMegabits, 1);
     return new PacketNetwork(
-        seed, new TcpSettings(options.congestionControl, options.initialWindow));
+        seed,
+        options.siteMegabits,
+        new TcpSettings(options.congestionControl, options.initialWindow));
   }
 
   private static Impairments selectImpairments(PacketOptions options, Impairments base) {
@@ -167,13 +174,5 @@ public final class LinkOptions {
     T selected = requireNonNullElse(value, profileValue);
     requireAtLeast(name, selected, 0);
     return selected;
-  }
-
-  private static LinkProfile findProfile(@Nullable String name) {
-    List<String> names = LinkProfile.STANDARD_PROFILES.stream().map(LinkProfile::name).toList();
-    if (!names.contains(name)) {
-      throw new IllegalArgumentException("--link is '" + name + "', expected one of " + names);
-    }
-    return LinkProfile.STANDARD_PROFILES.get(names.indexOf(name));
   }
 }

@@ -2,11 +2,13 @@ package app.dunhollow.db.rig.groupbench;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.ReplicatedState;
+import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -22,11 +24,16 @@ final class CommitSet implements ReplicatedState {
   private static final int PAYLOAD_BYTES = 240;
 
   private static final int SNAPSHOT_BYTES_PER_COMMIT = 70;
+  private static final int CHUNK_BYTES = 56_000;
+  private static final ByteString HEADER = ByteString.copyFromUtf8("header");
 
   private final BitSet numbers = new BitSet();
   private final IntConsumer onNewCommit;
+  private final int rowBytes;
 
-  CommitSet(IntConsumer onNewCommit) {
+  /** Each snapshot also has {@code rowBytes} of rows that no commit changes. */
+  CommitSet(int rowBytes, IntConsumer onNewCommit) {
+    this.rowBytes = rowBytes;
     this.onNewCommit = onNewCommit;
   }
 
@@ -114,9 +121,23 @@ final class CommitSet implements ReplicatedState {
     return new SnapshotSource() {
       @Override
       public ByteString writeChunks(Consumer<ByteString> sink) {
-        int byteCount = 1 + SNAPSHOT_BYTES_PER_COMMIT * pinned.length();
-        sink.accept(ByteString.copyFrom(Arrays.copyOf(pinned.toByteArray(), byteCount)));
-        return ByteString.copyFromUtf8("header");
+        listChunks(pinned).forEach(sink);
+        return HEADER;
+      }
+
+      @Override
+      public ByteString writeReusableChunks(SnapshotDraft draft) {
+        List<ByteString> chunks = listChunks(pinned);
+        for (int index = 1; index <= chunks.size(); index++) {
+          if (index < chunks.size()
+              && !draft.getBase().getHeader().isEmpty()
+              && draft.getBase().isStored(index)) {
+            draft.reuseChunk(index);
+          } else {
+            draft.addChunk(chunks.get(index - 1));
+          }
+        }
+        return HEADER;
       }
 
       @Override
@@ -135,6 +156,17 @@ final class CommitSet implements ReplicatedState {
       @Override
       public void close() {}
     };
+  }
+
+  /** Only the last chunk names commits. */
+  private List<ByteString> listChunks(BitSet pinned) {
+    List<ByteString> chunks = new ArrayList<>();
+    for (int offset = 0; offset < rowBytes; offset += CHUNK_BYTES) {
+      chunks.add(ByteString.copyFrom(new byte[Math.min(CHUNK_BYTES, rowBytes - offset)]));
+    }
+    int byteCount = 1 + SNAPSHOT_BYTES_PER_COMMIT * pinned.length();
+    chunks.add(ByteString.copyFrom(Arrays.copyOf(pinned.toByteArray(), byteCount)));
+    return chunks;
   }
 
   private void addCommit(int number) {

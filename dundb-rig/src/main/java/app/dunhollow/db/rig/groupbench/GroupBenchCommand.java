@@ -133,7 +133,7 @@ public final class GroupBenchCommand implements Callable<Integer> {
     VirtualGroup group = new VirtualGroup(options);
     List<Measurement> measurements = new ArrayList<>();
     for (Phase phase : phases) {
-      group.scheduler.advanceTime(settleSeconds * 1_000L);
+      group.cluster.scheduler.advanceTime(settleSeconds * 1_000L);
       measurements.add(
           switch (phase) {
             case IDLE -> measureIdleMinute(group);
@@ -146,7 +146,7 @@ public final class GroupBenchCommand implements Callable<Integer> {
 
   private Measurement measureIdleMinute(VirtualGroup group) {
     startCounting(group);
-    group.scheduler.advanceTime(MINUTE_MILLIS);
+    group.cluster.scheduler.advanceTime(MINUTE_MILLIS);
     return finishCounting(group, Phase.IDLE, List.of(), 0);
   }
 
@@ -154,7 +154,7 @@ public final class GroupBenchCommand implements Callable<Integer> {
     startCounting(group);
     group.latencyMillis.clear();
     group.runLoad(LOAD_MILLIS, commitsPerSecond);
-    if (!group.waitUntil(group::isConverged, TIMEOUT_MILLIS)) {
+    if (!group.cluster.waitUntil(group::isConverged, TIMEOUT_MILLIS)) {
       failures.add("Commits are missing " + TIMEOUT_MILLIS + " ms after the load");
     }
     return finishCounting(group, Phase.LOAD, group.latencyMillis, group.latencyMillis.size());
@@ -169,17 +169,18 @@ public final class GroupBenchCommand implements Callable<Integer> {
             .mapToLong(device -> group.getCommitCount() - device.commits.countCommits())
             .sum();
     startCounting(group);
-    long healMillis = group.getNowMillis();
+    long healMillis = group.cluster.getNowMillis();
     group.heal(phase == Phase.PARTIAL ? PARTIAL_HEAL_CUT_FRACTION : 0);
     Map<VirtualMachine, Long> convergenceMillis = new HashMap<>();
     boolean converged =
-        group.waitUntil(
+        group.cluster.waitUntil(
             () -> {
               group.devices.stream()
                   .filter(device -> device.commits.containsFirst(group.getCommitCount()))
                   .forEach(
                       device ->
-                          convergenceMillis.putIfAbsent(device, group.getNowMillis() - healMillis));
+                          convergenceMillis.putIfAbsent(
+                              device, group.cluster.getNowMillis() - healMillis));
               return convergenceMillis.size() == group.devices.size();
             },
             TIMEOUT_MILLIS);
@@ -188,7 +189,8 @@ public final class GroupBenchCommand implements Callable<Integer> {
           "Commits are missing %d ms after the heal of %s".formatted(TIMEOUT_MILLIS, phase));
       group.devices.forEach(device -> convergenceMillis.putIfAbsent(device, TIMEOUT_MILLIS));
     }
-    group.scheduler.advanceTime(Math.max(0, healMillis + PROMISED_MILLIS - group.getNowMillis()));
+    group.cluster.scheduler.advanceTime(
+        Math.max(0, healMillis + PROMISED_MILLIS - group.cluster.getNowMillis()));
     Measurement measurement =
         finishCounting(group, phase, List.copyOf(convergenceMillis.values()), missingCount);
     group.heal(0);
@@ -196,27 +198,30 @@ public final class GroupBenchCommand implements Callable<Integer> {
   }
 
   private void startCounting(VirtualGroup group) {
-    group.ledger.drainCounts(0);
-    initialBytes = group.countAllSentBytes();
-    group.devices.forEach(device -> initialDeviceBytes.put(device, group.countSentBytes(device)));
+    group.cluster.ledger.drainCounts(0);
+    initialBytes = group.cluster.countAllSentBytes();
+    group.devices.forEach(
+        device -> initialDeviceBytes.put(device, group.cluster.countSentBytes(device)));
   }
 
   private Measurement finishCounting(
       VirtualGroup group, Phase phase, List<Long> millis, long deliveryCount) {
-    long totalBytes = group.countAllSentBytes() - initialBytes;
+    long totalBytes = group.cluster.countAllSentBytes() - initialBytes;
     Map<String, Long> bytesByPurpose = new LinkedHashMap<>();
     group
+        .cluster
         .ledger
         .drainCounts(totalBytes)
         .forEach((purpose, byteCount) -> bytesByPurpose.put(purpose.getLabel(), byteCount));
     return new Measurement(
         phase,
         Distribution.of(millis, value -> value / 1e3),
-        (long) (deliveryCount * group.computeMedianEntryBytes()),
+        (long) (deliveryCount * group.cluster.computeMedianEntryBytes()),
         totalBytes,
         Distribution.of(
             group.devices,
-            device -> group.countSentBytes(device) - initialDeviceBytes.getOrDefault(device, 0L)),
+            device ->
+                group.cluster.countSentBytes(device) - initialDeviceBytes.getOrDefault(device, 0L)),
         group.devices.stream()
             .mapToInt(device -> device.getReplica().getStatus().connectedPeerCount())
             .average()

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.engine.Replica;
@@ -20,7 +21,6 @@ import app.dunhollow.db.transport.virtual.PlaintextHandshaker;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
-import java.util.function.IntConsumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -41,12 +41,12 @@ final class VirtualMachine {
       VirtualTransport transport,
       TrafficLedger ledger,
       ToIntFunction<ByteString> getEntryIndex,
-      IntConsumer onNewCommit) {
+      CommitSet commits) {
     this.identity = identity;
     this.transport = transport;
     this.ledger = ledger;
     this.getEntryIndex = getEntryIndex;
-    commits = new CommitSet(onNewCommit);
+    this.commits = commits;
   }
 
   /** Starts a host if {@code hostPolicy} is not null, else a device. */
@@ -72,6 +72,10 @@ final class VirtualMachine {
     return requireNonNull(replica);
   }
 
+  boolean isWritable() {
+    return getReplica().getStatus().state() == JoinState.WRITABLE;
+  }
+
   void powerOff() {
     transport.powerOff();
     requireNonNull(sessions).close();
@@ -79,7 +83,10 @@ final class VirtualMachine {
   }
 
   void writeCommit(int number) {
-    ByteString payload = CommitSet.createPayload(number);
+    writePayload(CommitSet.createPayload(number));
+  }
+
+  void writePayload(ByteString payload) {
     getReplica().checkWritable();
     commits.applyCommit(identity.getId(), payload, false);
     getReplica().appendCommit(payload, false);

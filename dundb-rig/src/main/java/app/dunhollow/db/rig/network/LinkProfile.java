@@ -1,6 +1,7 @@
 package app.dunhollow.db.rig.network;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions of a device's link. Rates are in Mbit/s, and a rate of 0 is unlimited. The
@@ -20,6 +21,20 @@ public record LinkProfile(
     Site site,
     int udpPacketLimit) {
   public static final int UDP_UNLIMITED = Integer.MAX_VALUE;
+
+  /** The downlink that the devices of a {@link Site} share, unless an option scales it. */
+  public static final int DEFAULT_SITE_MEGABITS = 150;
+
+  /** The ratio of a site's downlink to its uplink. */
+  public static final int SITE_ASYMMETRY = 3;
+
+  /** The length of a site's queues, the local ones included. */
+  public static final int SITE_QUEUE_MILLIS = 100;
+
+  /** Each device's rate on the local network of a {@link Site#CONNECTED} site. */
+  public static final int LOCAL_MEGABITS = 20;
+
+  public static final int LOCAL_DELAY_MILLIS = 5;
 
   /** The link of a host or relay. */
   public static final LinkProfile UNLIMITED =
@@ -79,6 +94,15 @@ public record LinkProfile(
     DelayRange delay = new DelayRange(delayMillis, delayMillis);
     return new LinkProfile(
         name, delay, rates, queueMillis, impairments, 0, Site.NONE, UDP_UNLIMITED);
+  }
+
+  /** Returns the standard profile that the option {@code --link} names. */
+  public static LinkProfile findByName(@Nullable String name) {
+    List<String> names = STANDARD_PROFILES.stream().map(LinkProfile::name).toList();
+    if (!names.contains(name)) {
+      throw new IllegalArgumentException("--link is '" + name + "', expected one of " + names);
+    }
+    return STANDARD_PROFILES.get(names.indexOf(name));
   }
 
   /** Returns the lower of two rates, of which 0 is unlimited. */

@@ -35,13 +35,13 @@ final class VirtualConnection extends VirtualChannel {
   VirtualConnection(
       VirtualTransport owner, VirtualTransport target, Address address, PacketListener listener) {
     super(owner, target, address, listener);
-    link = network.getLink(owner, target);
+    link = network.selectLink(owner, target, address);
     freeWindowBytes = network.getInitialWindowBytes();
   }
 
   /** A relay answers the first round trip itself, whatever the state of the link. */
   void connect(boolean resolved) {
-    VirtualLink reverse = network.getLink(target, owner);
+    VirtualLink reverse = network.selectLink(target, owner, address);
     boolean direct = !address.isRelayed();
     if (direct && (link.isCut() || (resolved && !target.isDirectlyReachable()))) {
       return;

@@ -28,7 +28,7 @@ final class VirtualDatagramChannel extends VirtualChannel {
   @Override
   public void sendPacket(byte[] packet) {
     if (!isClosed() && (!resolved || address.isRelayed() || target.isDirectlyReachable())) {
-      network.getLink(owner, target).sendDatagram(packet.length, () -> arrive(packet));
+      network.selectLink(owner, target, address).sendDatagram(packet.length, () -> arrive(packet));
     }
   }
 
@@ -53,9 +53,13 @@ final class VirtualDatagramChannel extends VirtualChannel {
         && target.hasExpiredRegistration()) {
       byte[] refusal =
           Response.newBuilder().setRefusal("The machine is not registered").build().toByteArray();
-      network.getLink(target, owner).sendDatagram(refusal.length, () -> deliverPacket(refusal));
+      network
+          .selectLink(target, owner, address)
+          .sendDatagram(refusal.length, () -> deliverPacket(refusal));
     } else if (!target.isPoweredOff()) {
-      network.getLink(target, owner).sendDatagram(0, () -> terminate("Connection refused"));
+      network
+          .selectLink(target, owner, address)
+          .sendDatagram(0, () -> terminate("Connection refused"));
     }
   }
 
@@ -72,7 +76,7 @@ final class VirtualDatagramChannel extends VirtualChannel {
     public void sendPacket(byte[] packet) {
       if (!isClosed()) {
         network
-            .getLink(owner, target)
+            .selectLink(owner, target, address)
             .sendDatagram(
                 packet.length,
                 () -> {

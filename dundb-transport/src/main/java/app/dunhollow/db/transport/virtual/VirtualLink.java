@@ -123,9 +123,25 @@ public final class VirtualLink {
       return;
     }
     remainingDatagramCount--;
+    forwardDatagram(payloadBytes, 0, (double) scheduler.getMonotonicMillis(), delivery);
+  }
+
+  /** Passes the bottlenecks from {@code startIndex} on, which it reaches at {@code startMillis}. */
+  private void forwardDatagram(
+      int payloadBytes, int startIndex, double startMillis, Runnable delivery) {
     long nowMillis = scheduler.getMonotonicMillis();
-    double departureMillis = (double) nowMillis;
-    for (Bottleneck next : bottlenecks) {
+    double departureMillis = startMillis;
+    for (int index = startIndex; index < bottlenecks.size(); index++) {
+      long waitMillis = (long) departureMillis - nowMillis;
+      // A reservation for a later time would block the other links that share this bottleneck.
+      if (waitMillis > 0 && index < bottlenecks.size() - 1) {
+        int nextIndex = index;
+        double arrivalMillis = departureMillis;
+        scheduler.schedule(
+            waitMillis, () -> forwardDatagram(payloadBytes, nextIndex, arrivalMillis, delivery));
+        return;
+      }
+      Bottleneck next = bottlenecks.get(index);
       if (next.isFull(departureMillis)) {
         return;
       }

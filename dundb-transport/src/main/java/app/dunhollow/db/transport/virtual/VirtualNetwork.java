@@ -29,6 +29,7 @@ public final class VirtualNetwork {
       new LinkedHashMap<>();
   private final Map<MachineId, List<VirtualTransport>> machinesById = new HashMap<>();
   private final List<VirtualLink> links = new ArrayList<>();
+  private final Map<List<VirtualTransport>, VirtualLink> localLinks = new HashMap<>();
   private final Set<Address> stoppedRelays = new HashSet<>();
   private final Map<List<?>, List<VirtualDirectory.Listing>> listings = new HashMap<>();
   private long defaultDelayMillis = 50;
@@ -53,6 +54,26 @@ public final class VirtualNetwork {
   public VirtualLink getLink(VirtualTransport sender, VirtualTransport receiver) {
     return requireNonNull(linksBySender.get(sender))
         .computeIfAbsent(receiver, key -> addLink(sender));
+  }
+
+  /**
+   * Adds a link that carries what {@code sender} exchanges with {@code receiver} through a local
+   * port. Without one, that uses their ordinary link. No filter of datagrams applies to it.
+   */
+  public VirtualLink addLocalLink(
+      VirtualTransport sender, VirtualTransport receiver, Bottleneck uplink) {
+    VirtualLink link = new VirtualLink(scheduler, random, uplink, () -> defaultDelayMillis);
+    localLinks.put(List.of(sender, receiver), link);
+    return link;
+  }
+
+  /** Returns the link of a channel that was dialed to {@code address}. */
+  VirtualLink selectLink(VirtualTransport sender, VirtualTransport receiver, Address address) {
+    VirtualLink local =
+        address.equals(VirtualTransport.LOCAL_ADDRESS)
+            ? localLinks.get(List.of(sender, receiver))
+            : null;
+    return local == null ? getLink(sender, receiver) : local;
   }
 
   /** Sets the delay of every link that has none of its own. The initial value is 50 ms. */

@@ -35,7 +35,7 @@ public final class VirtualTransport implements PacketNetwork {
   /** As on a machine with eight cores. */
   private static final int HANDSHAKE_BACKLOG_BYTES = 16 << 20;
 
-  private static final Address LOCAL_ADDRESS = Address.parse("local-network:1");
+  static final Address LOCAL_ADDRESS = Address.parse("local-network:1");
 
   private final VirtualNetwork network;
   private final MachineId id;

@@ -9,9 +9,6 @@ import java.util.function.Consumer;
 
 /** What lies between one machine and the {@link PacketRouter}: queues, a NAT and a UDP filter. */
 final class AccessLink {
-  private static final int LOCAL_MEGABITS = 20;
-  private static final int LOCAL_QUEUE_MILLIS = 100;
-
   private record UdpFlow(int localPort, AccessLink peer, int peerPort) {}
 
   private record Queues(LinkProfile profile, Bottleneck uplink, Bottleneck downlink) {}
@@ -19,8 +16,10 @@ final class AccessLink {
   final EmulatedMachine machine;
   final int interfaceAddress;
   final Consumer<IpPacket> receiver;
-  final Bottleneck localUplink = Bottleneck.createLossless(LOCAL_MEGABITS, LOCAL_QUEUE_MILLIS);
-  final Bottleneck localDownlink = Bottleneck.createLossless(LOCAL_MEGABITS, LOCAL_QUEUE_MILLIS);
+  final Bottleneck localUplink =
+      Bottleneck.createLossless(LinkProfile.LOCAL_MEGABITS, LinkProfile.SITE_QUEUE_MILLIS);
+  final Bottleneck localDownlink =
+      Bottleneck.createLossless(LinkProfile.LOCAL_MEGABITS, LinkProfile.SITE_QUEUE_MILLIS);
 
   /** The address that machines outside the local network see. */
   int publicAddress;

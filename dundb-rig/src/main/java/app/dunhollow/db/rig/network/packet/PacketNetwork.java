@@ -51,9 +51,9 @@ public final class PacketNetwork extends EmulatedNetwork {
   private final Map<EmulatedMachine, Attachment> attachments = new ConcurrentHashMap<>();
 
   /** Starts an empty network whose hosts and relays will use {@code serverTcp}. */
-  public PacketNetwork(long seed, TcpSettings serverTcp) {
+  public PacketNetwork(long seed, double siteMegabits, TcpSettings serverTcp) {
     this.serverTcp = serverTcp;
-    router = new PacketRouter(seed, this::isCut);
+    router = new PacketRouter(seed, siteMegabits, this::isCut);
     poller = new TunPoller(router);
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.rig.network.EmulatedMachine;
 import app.dunhollow.db.rig.network.EmulatedMachine.Role;
+import app.dunhollow.db.rig.network.LinkProfile;
 import app.dunhollow.db.rig.network.LinkProfile.Site;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -27,10 +28,7 @@ final class PacketRouter {
   /** 10.0.0.0/16 holds the interfaces; a change of address increments the second byte. */
   static final int NETWORK_ADDRESS = 10 << 24;
 
-  private static final int SHARED_DOWN_MEGABITS = 150;
-  private static final int SHARED_UP_MEGABITS = 50;
-  private static final int SHARED_QUEUE_MILLIS = 100;
-  private static final long LOCAL_DELAY_NANOS = 5_000_000;
+  private static final long LOCAL_DELAY_NANOS = LinkProfile.LOCAL_DELAY_MILLIS * 1_000_000L;
 
   /** A packet on its way. Each stage maps its entry time to its exit time, or drops it. */
   private static final class Transit {
@@ -58,10 +56,8 @@ final class PacketRouter {
   private final BiPredicate<EmulatedMachine, EmulatedMachine> isCut;
   private final Map<EmulatedMachine, AccessLink> links = new LinkedHashMap<>();
   private final Map<Integer, AccessLink> linksByHostNumber = new HashMap<>();
-  private final Bottleneck sharedDownlink =
-      Bottleneck.createLossless(SHARED_DOWN_MEGABITS, SHARED_QUEUE_MILLIS);
-  private final Bottleneck sharedUplink =
-      Bottleneck.createLossless(SHARED_UP_MEGABITS, SHARED_QUEUE_MILLIS);
+  private final Bottleneck sharedDownlink;
+  private final Bottleneck sharedUplink;
   private final Queue<Transit> transits =
       new PriorityQueue<>(
           Comparator.<Transit>comparingLong(transit -> transit.dueNanos)
@@ -69,7 +65,12 @@ final class PacketRouter {
   private final SiteNat siteNat = new SiteNat();
   private long transitCount;
 
-  PacketRouter(long seed, BiPredicate<EmulatedMachine, EmulatedMachine> isCut) {
+  PacketRouter(
+      long seed, double siteMegabits, BiPredicate<EmulatedMachine, EmulatedMachine> isCut) {
+    sharedDownlink = Bottleneck.createLossless(siteMegabits, LinkProfile.SITE_QUEUE_MILLIS);
+    sharedUplink =
+        Bottleneck.createLossless(
+            siteMegabits / LinkProfile.SITE_ASYMMETRY, LinkProfile.SITE_QUEUE_MILLIS);
     this.seed = seed;
     this.isCut = isCut;
   }

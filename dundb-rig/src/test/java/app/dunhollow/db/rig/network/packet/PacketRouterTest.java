@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import app.dunhollow.db.rig.cluster.LinkOptions;
 import app.dunhollow.db.rig.network.EmulatedMachine;
 import app.dunhollow.db.rig.network.EmulatedMachine.Role;
+import app.dunhollow.db.rig.network.LinkProfile;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +38,8 @@ class PacketRouterTest {
   private boolean cut;
   private long nowNanos;
   private int sentCount;
-  private final PacketRouter router = new PacketRouter(1, (sender, receiver) -> cut);
+  private final PacketRouter router =
+      new PacketRouter(1, LinkProfile.DEFAULT_SITE_MEGABITS, (sender, receiver) -> cut);
   private final Node host = addNode("host", Role.HOST);
 
   @Test
