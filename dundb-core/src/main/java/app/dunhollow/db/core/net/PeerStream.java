@@ -38,7 +38,9 @@ public interface PeerStream {
   /** Returns whether the round trips show a queue of about a second or more. */
   boolean isCongested();
 
-  /** Returns a key for the peer's public IP address, or null if a relay or a proxy may hide it. */
+  /**
+   * Returns a key for the IP address of the peer or its proxy, or null on a path through a relay.
+   */
   @Nullable Object getPublicAddressKey();
 
   /** Reports that a received message of {@code byteCount} bytes has been processed. */

@@ -62,7 +62,9 @@ final class DeviceEngine extends SyncEngine {
     super(state, null, executor);
     redemption = new MemberRedemption(state, loop);
     forgetAttempt = addComponent(new ForgetAttempt(state, sessions, durability));
-    sharing = new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair);
+    sharing =
+        addComponent(
+            new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair));
     maintenance =
         new MemberMaintenance(
             state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));

@@ -20,7 +20,7 @@ import app.dunhollow.db.replication.join.FanOutPacer;
 import app.dunhollow.db.replication.join.IncomingHandshake;
 import app.dunhollow.db.replication.join.Joiner;
 import app.dunhollow.db.replication.join.LimitedAdmissions;
-import app.dunhollow.db.replication.join.LocalIntroductions;
+import app.dunhollow.db.replication.join.SharedLinks;
 import app.dunhollow.db.replication.maintenance.DeletionStateMachine;
 import app.dunhollow.db.replication.maintenance.DigestComparison;
 import app.dunhollow.db.replication.maintenance.HistoryTransfer;
@@ -157,7 +157,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
         hostPolicy == null
             ? null
             : new HostCatchUp(state, loop, channels, sessions, dials, hostPolicy);
-    LocalIntroductions introductions = addComponent(new LocalIntroductions(loop));
+    SharedLinks sharedLinks = addComponent(new SharedLinks(loop));
     pacer = new FanOutPacer(state.getMachine().environment().clock());
     donor =
         new Donor(
@@ -171,7 +171,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
             limitedAdmissions,
             catchUp,
             pacer,
-            introductions);
+            sharedLinks);
     statusReporter =
         new StatusReporter(
             state,

@@ -14,7 +14,10 @@ public enum Feature {
   /** The machine reads {@code Batch.packed}. */
   PACKED_ENTRIES(2),
 
-  /** The machine offers and requests ranges of the log, and exchanges lists of neighbors. */
+  /**
+   * The machine offers and requests ranges of the log, exchanges lists of neighbors, and as a
+   * joiner waits for its turn on a congested link.
+   */
   PULLS_BACKLOG(10),
 
   /** The host accepts another host's replication stream. */

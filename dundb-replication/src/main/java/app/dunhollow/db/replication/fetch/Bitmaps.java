@@ -5,15 +5,15 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 
 /** Sets of object indexes. On the wire, index 0 is the lowest bit of the first byte. */
-final class Bitmaps {
+public final class Bitmaps {
   private Bitmaps() {}
 
-  static ByteString encode(BitSet indexes) {
+  public static ByteString encode(BitSet indexes) {
     return Bytes.wrap(indexes.toByteArray());
   }
 
   /** Ignores the indexes from {@code objectCount} on. */
-  static BitSet decode(ByteString bytes, int objectCount) {
+  public static BitSet decode(ByteString bytes, int objectCount) {
     return BitSet.valueOf(bytes.asReadOnlyByteBuffer()).get(0, objectCount);
   }
 

@@ -83,6 +83,16 @@ public final class FetchScheduler {
     finishIfDone(download);
   }
 
+  /**
+   * Adds a device on the local network as a source. While such sources deliver, they divide the
+   * objects, and no other source is asked.
+   */
+  public void addLocalSource(ObjectSet objects, Channel peer) {
+    downloads
+        .computeIfAbsent(objects.getId(), id -> new Download(objects))
+        .addLocalSource(peer, loop);
+  }
+
   /** Notes that the source {@code peer} also sends the objects in {@code bitmap} unasked. */
   public void expectObjects(Channel peer, ObjectSetId id, ByteString bitmap) {
     Download download = downloads.get(id);
@@ -181,7 +191,7 @@ public final class FetchScheduler {
       removeSources(download, source::equals);
       source.listener.onFailure();
     } else if (!reply.getContent().isEmpty()) {
-      source.recordDelivery(reply.getContent().size());
+      source.recordDelivery(reply.getContent().size(), loop.getNowMillis());
     }
   }
 

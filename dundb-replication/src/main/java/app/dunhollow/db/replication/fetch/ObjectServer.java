@@ -48,6 +48,7 @@ public final class ObjectServer {
   private final Map<TransferKey, Transfer> transfers = new LinkedHashMap<>(0);
 
   private long sentObjectCount;
+  private boolean paused;
 
   public ObjectServer(
       Channel peer,
@@ -74,6 +75,20 @@ public final class ObjectServer {
         .computeIfAbsent(new TransferKey(objects.getId(), purpose), key -> new Transfer(objects))
         .requested
         .or(pushed);
+  }
+
+  /** While paused, requests stand, but no object is sent. */
+  public void setPaused(boolean newPaused) {
+    paused = newPaused;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Returns whether an object is requested or pushed, and has not been sent. */
+  public boolean hasRequestedObjects() {
+    return transfers.values().stream().anyMatch(transfer -> !transfer.requested.isEmpty());
   }
 
   public boolean hasAnyTransfer() {
@@ -112,7 +127,7 @@ public final class ObjectServer {
    * Sends objects, by priority and up to that of {@code lastPurpose}, while the stream is writable.
    */
   public void sendObjects(ObjectPurpose lastPurpose) {
-    if (!transfers.isEmpty()) {
+    if (!transfers.isEmpty() && !paused) {
       List<TransferKey> keys = new ArrayList<>(transfers.keySet());
       keys.removeIf(key -> key.purpose().compareTo(lastPurpose) > 0);
       keys.sort(Comparator.comparing(TransferKey::purpose));

@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Offers snapshots and split commits to one peer, and decides which objects follow unasked. */
 public final class OfferSender {
@@ -77,35 +78,29 @@ public final class OfferSender {
     Manifest manifest = snapshot.getManifest();
     if (manifest.getByteCount()
         <= (manifest.isReusable() ? MAX_PUSHED_REUSABLE_BYTES : MAX_PUSHED_BYTES)) {
-      offerJoinSnapshot(snapshot, Long.MAX_VALUE, List.of());
+      offerJoinSnapshot(snapshot, null, List.of());
     } else {
       // From the header, the peer learns which chunks its rows yield.
       offerSnapshot(
           snapshot,
           SnapshotOffer.newBuilder(),
-          manifest.isReusable() ? manifest.listHeaderObjects() : new BitSet());
+          manifest.isReusable() ? limitPush(snapshot, manifest.listHeaderObjects()) : new BitSet());
     }
   }
 
-  /** Sends the first objects that the peer lacks unasked, until they reach {@code pushedBytes}. */
+  /**
+   * Sends the objects in the bitmap {@code pushedObjects}, or if it is null all that the peer
+   * lacks.
+   */
   public void offerJoinSnapshot(
-      StoredSnapshot snapshot, long pushedBytes, List<KeyShares> keyShares) {
+      StoredSnapshot snapshot, @Nullable ByteString pushedObjects, List<KeyShares> keyShares) {
     StoredObjects objects = snapshot.getObjects();
-    int lackedCount = countLackedObjects(objects);
     SnapshotOffer.Builder offer = SnapshotOffer.newBuilder().addAllKeyShares(keyShares);
-    BitSet pushed = new BitSet();
-    if (pushedBytes >= snapshot.getManifest().getByteCount()) {
-      offer.setPushedCount(lackedCount);
+    if (pushedObjects == null) {
+      offerSnapshot(snapshot, offer.setPushedCount(countLackedObjects(objects)), new BitSet());
     } else {
-      long remainingBytes = pushedBytes;
-      for (int index = objects.getObjectCount() - lackedCount;
-          index < objects.getObjectCount() && remainingBytes > 0;
-          index++) {
-        pushed.set(index);
-        remainingBytes -= objects.getObjectBytes(index);
-      }
+      offerSnapshot(snapshot, offer, Bitmaps.decode(pushedObjects, objects.getObjectCount()));
     }
-    offerSnapshot(snapshot, offer, pushed);
   }
 
   public void offerOptionalSnapshot(StoredSnapshot snapshot) {
@@ -117,7 +112,7 @@ public final class OfferSender {
     offerSnapshot(
         snapshot,
         SnapshotOffer.newBuilder().setOptional(true),
-        snapshot.listObjectsOutside(baseId));
+        limitPush(snapshot, snapshot.listObjectsOutside(baseId)));
   }
 
   /** Sends the objects that take priority over the rest of the log. */
@@ -129,11 +124,12 @@ public final class OfferSender {
     server.cancelTransfers(ObjectPurpose.LOG_ITEM);
   }
 
-  private void offerSnapshot(
-      StoredSnapshot snapshot, SnapshotOffer.Builder offer, BitSet pushedObjects) {
+  private static BitSet limitPush(StoredSnapshot snapshot, BitSet indexes) {
+    return snapshot.getObjects().countBytes(indexes) <= MAX_PUSHED_BYTES ? indexes : new BitSet();
+  }
+
+  private void offerSnapshot(StoredSnapshot snapshot, SnapshotOffer.Builder offer, BitSet pushed) {
     StoredObjects objects = snapshot.getObjects();
-    BitSet pushed =
-        objects.countBytes(pushedObjects) <= MAX_PUSHED_BYTES ? pushedObjects : new BitSet();
     offer.setManifest(snapshot.getManifest().toMessage()).setPushedObjects(Bitmaps.encode(pushed));
     channel.sendMessage(SyncMessage.newBuilder().setSnapshotOffer(offer));
     pushed.set(objects.getObjectCount() - offer.getPushedCount(), objects.getObjectCount());

@@ -19,12 +19,22 @@ final class Source {
   /** Half of a smaller backlog may already wait in the peer's stream. */
   private static final long MIN_BACKLOG_BYTES = 512 * 1024;
 
+  /** A local source fails once it is this far behind the next rate, which most donors exceed. */
+  private static final long MAX_LOCAL_LAG_MILLIS = 1_000;
+
+  private static final long MIN_LOCAL_BYTES_PER_MILLI = 64;
+
   final Channel peer;
   final ObjectPurpose purpose;
   final FetchScheduler.Listener listener;
 
   /** The objects that the peer has reported as lacking. */
   final BitSet unavailable = new BitSet();
+
+  /**
+   * Whether the peer is a joiner on the local network. Only whole objects count as its progress.
+   */
+  boolean local;
 
   private final ObjectSet objects;
 
@@ -76,7 +86,10 @@ final class Source {
     return roundTripMillis;
   }
 
-  void recordDelivery(int byteCount) {
+  void recordDelivery(int byteCount, long nowMillis) {
+    if (local) {
+      progressMillis = Math.min(nowMillis, progressMillis + byteCount / MIN_LOCAL_BYTES_PER_MILLI);
+    }
     stalled = false;
     deliveredBytes += byteCount;
   }
@@ -87,7 +100,7 @@ final class Source {
     roundTripMillis = peer.getStream().getRoundTripMillis();
     long previousBytes = arrivedBytes;
     arrivedBytes = peer.getStream().getArrivedBytes();
-    if (arrivedBytes > previousBytes) {
+    if (arrivedBytes > previousBytes && !local) {
       progressMillis = loop.getNowMillis();
     }
     stalled |=
@@ -135,6 +148,7 @@ final class Source {
 
   /** A lost packet or a full window stops the data for one round trip. */
   private long getStallMillis() {
-    return progressMillis + getRoundTripMillis() * 5 / 4 + MAX_PAUSE_MILLIS;
+    return progressMillis
+        + (local ? MAX_LOCAL_LAG_MILLIS : getRoundTripMillis() * 5 / 4 + MAX_PAUSE_MILLIS);
   }
 }

@@ -5,17 +5,20 @@ import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.expiry.ExpiryClock;
+import app.dunhollow.db.replication.fetch.Bitmaps;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.AdmissionDecision;
 import app.dunhollow.db.replication.membership.AdmissionRequest;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.membership.wire.JoinProof;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.ExpiryReport;
 import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinDeferred;
 import app.dunhollow.db.replication.proto.JoinRequest;
-import app.dunhollow.db.replication.proto.PartialDownload;
+import app.dunhollow.db.replication.proto.LocalPeers;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -34,20 +37,10 @@ import com.google.protobuf.ByteString;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Admits joiners and starts their streams. */
 public final class Donor {
-
-  private static final JoinDeferred FULL_UPLINK =
-      JoinDeferred.newBuilder()
-          .setReason("other joiners fill this network's uplink")
-          .setSharedUplink(true)
-          .build();
-
-  /** What a new stream can send before the joiner's first request arrives. */
-  private static final long FIRST_ROUND_TRIP_BYTES = 64 * 1024;
 
   private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
@@ -59,7 +52,7 @@ public final class Donor {
   private final JoinTransfers transfers;
   private final JoinQueue queue;
   private final FanOutPacer pacer;
-  private final LocalIntroductions introductions;
+  private final SharedLinks sharedLinks;
 
   public Donor(
       ReplicaState state,
@@ -72,9 +65,9 @@ public final class Donor {
       LimitedAdmissions limitedAdmissions,
       @Nullable HostCatchUp catchUp,
       FanOutPacer pacer,
-      LocalIntroductions introductions) {
+      SharedLinks sharedLinks) {
     this.state = state;
-    this.introductions = introductions;
+    this.sharedLinks = sharedLinks;
     this.hostPolicy = hostPolicy;
     this.sessionFactory = sessionFactory;
     this.expiryClock = expiryClock;
@@ -92,9 +85,9 @@ public final class Donor {
 
   /** Forgets the transfers that have ended, and returns whether a deferred join may start. */
   public boolean removeEndedTransfers() {
-    transfers.removeEndedTransfers(snapshotDemand::isArriving);
-    boolean hasLocalCapacity = introductions.isRetryDue();
-    return queue.isRetryDue() || hasLocalCapacity;
+    transfers.removeEndedTransfers(snapshotDemand::isArriving, pacer::recordJoin);
+    sharedLinks.updateLinks();
+    return queue.isRetryDue();
   }
 
   /** Accepts or rejects {@code request} and returns null, or returns the reply that defers it. */
@@ -108,9 +101,6 @@ public final class Donor {
       return createDeferral(reason, List.of());
     }
     // A queued request was valid, so its proof is verified again only when its turn has come.
-    if (introductions.keepsWaiting(channel)) {
-      return FULL_UPLINK;
-    }
     boolean queued = queue.containsRequest(channel);
     JoinDeferred deferral = queued ? deferRequest(channel) : null;
     if (deferral != null) {
@@ -150,7 +140,7 @@ public final class Donor {
     InvitationRecord requirement =
         SnapshotRequirement.getMemberInvitation(state.getMembership(), invitationId);
     state.getSnapshots().markSuspected(request.getSummary().getInvalidSnapshotIdsList());
-    StoredSnapshot snapshot = selectSnapshot(request, requirement);
+    StoredSnapshot snapshot = selectSnapshot(channel, request, requirement);
     boolean needsSnapshot = snapshot == null && needsSnapshot(request, requirement);
     if (needsSnapshot) {
       snapshot =
@@ -166,9 +156,6 @@ public final class Donor {
     deferral = queued ? null : deferRequest(channel);
     if (deferral != null) {
       return deferral;
-    }
-    if (snapshot != null && introductions.deferRequest(channel, snapshot.getManifest())) {
-      return FULL_UPLINK;
     }
     if (decision instanceof AdmissionDecision.Admit admit) {
       state.appendControl(admit.controlRecord());
@@ -247,7 +234,10 @@ public final class Donor {
     } else {
       snapshot.getManifest().getFrontier().forEach(target::remove);
       accepted.setSnapshotId(snapshot.getManifest().getId());
-      introductions.introduceJoiner(session, snapshot.getManifest(), accepted);
+      LocalPeers localPeers = sharedLinks.addJoin(session, snapshot);
+      if (localPeers != null) {
+        accepted.setLocalPeers(localPeers);
+      }
       byteCount +=
           snapshot.getManifest().getByteCount() - snapshot.getState().getCoveredCommitBytes();
     }
@@ -266,8 +256,8 @@ public final class Donor {
           .startWithSnapshot(
               snapshot,
               accepted.getLocalPeers().getReachable()
-                  ? 0
-                  : mayHoldObjects(request, snapshot) ? FIRST_ROUND_TRIP_BYTES : Long.MAX_VALUE,
+                  ? ByteString.EMPTY
+                  : findPushedObjects(request, snapshot),
               state
                   .getKeyRing()
                   .listSharesOf(
@@ -299,12 +289,14 @@ public final class Donor {
     List<Endpoint> alternatives = state.isHost() ? null : queue.deferRequest(channel);
     return alternatives == null
         ? null
-        : createDeferral("it is serving other joiners", alternatives);
+        : createDeferral("it is serving other joiners", alternatives).toBuilder()
+            .setBusy(true)
+            .build();
   }
 
-  /** Returns the snapshot with which the joiner has the fewest bytes left to receive. */
+  /** Returns the snapshot with which the joiner has the fewest bytes left to receive from here. */
   private @Nullable StoredSnapshot selectSnapshot(
-      JoinRequest request, InvitationRecord invitation) {
+      Channel channel, JoinRequest request, InvitationRecord invitation) {
     StoredSnapshot current =
         SnapshotRequirement.findSnapshot(
             invitation, request.getSummary().getInvalidSnapshotIdsList(), state);
@@ -312,38 +304,46 @@ public final class Donor {
     if (current == null || (prefersLog && !needsSnapshot(request, invitation))) {
       return null;
     }
-    PartialDownload download =
-        request.getSummary().getPartialDownloadsList().stream()
-            .filter(each -> each.getSet().hasSnapshotId())
-            .findFirst()
-            .orElse(PartialDownload.getDefaultInstance());
-    StoredSnapshot partial = state.getSnapshots().findById(download.getSet().getSnapshotId());
-    if (partial == null
-        || !partial.getState().getComplete()
-        || !SnapshotRequirement.isMetBySnapshot(invitation, partial)) {
-      return current;
+    ObjectRequest missing = request.getObjects();
+    StoredSnapshot partial = state.getSnapshots().findById(missing.getSet().getSnapshotId());
+    if (partial != null) {
+      StoredObjects objects = partial.getObjects();
+      long storedBytes =
+          partial.getManifest().getByteCount()
+              - objects.countBytes(Bitmaps.decode(missing.getAdded(), objects.getObjectCount()));
+      if (canReplace(partial, current, invitation, storedBytes)) {
+        return partial;
+      }
     }
-    long storedBytes =
-        IntStream.range(
-                0, Math.min(download.getStoredCount(), partial.getObjects().getObjectCount()))
-            .mapToLong(partial.getObjects()::getObjectBytes)
-            .sum();
-    long addedTailBytes =
-        current.getState().getCoveredCommitBytes() - partial.getState().getCoveredCommitBytes();
-    return storedBytes > addedTailBytes ? partial : current;
+    StoredSnapshot shared = sharedLinks.findSharedSnapshot(channel);
+    return shared != null
+            && !shared.isSuspected()
+            && canReplace(shared, current, invitation, shared.getManifest().getByteCount() / 2)
+        ? shared
+        : current;
   }
 
-  /** Returns whether the joiner may have objects of {@code snapshot} that its request omits. */
-  private static boolean mayHoldObjects(JoinRequest request, StoredSnapshot snapshot) {
+  /** Returns whether {@code older} is usable, and adds at most {@code savedBytes} of commits. */
+  private static boolean canReplace(
+      StoredSnapshot older, StoredSnapshot current, InvitationRecord invitation, long savedBytes) {
+    return older.getState().getComplete()
+        && !older.getObjects().isDeleted()
+        && SnapshotRequirement.isMetBySnapshot(invitation, older)
+        && current.getState().getCoveredCommitBytes() - older.getState().getCoveredCommitBytes()
+            <= savedBytes;
+  }
+
+  /** Returns the bitmap of the objects that need no further request, or null for all. */
+  private static @Nullable ByteString findPushedObjects(
+      JoinRequest request, StoredSnapshot snapshot) {
     Manifest manifest = snapshot.getManifest();
-    return request.getRequestsObjects()
-        || (manifest.isReusable()
-            && request.getSummary().getPartialDownloadsList().stream()
-                .anyMatch(
-                    download ->
-                        download.getStoredCount() > 1
-                            && download.getSet().hasSnapshotId()
-                            && !download.getSet().equals(manifest.getSetId())));
+    if (request.getObjects().getSet().equals(manifest.getSetId())) {
+      return request.getObjects().getAdded();
+    }
+    // Two snapshots have objects in common only if they are reusable.
+    return request.getRequestsObjects() && (manifest.isReusable() || !request.hasObjects())
+        ? ByteString.EMPTY
+        : null;
   }
 
   private static boolean needsSnapshot(JoinRequest request, InvitationRecord invitation) {

@@ -35,8 +35,10 @@ public final class FanOutPacer {
     this.clock = clock;
   }
 
+  /** Call it at the start of a join and at its end, which may be much later. */
   public void recordJoin(MachineId joiner) {
-    joinTimes.putIfAbsent(joiner, clock.getMonotonicMillis());
+    joinTimes.remove(joiner);
+    joinTimes.put(joiner, clock.getMonotonicMillis());
   }
 
   /**

@@ -19,9 +19,6 @@ final class JoinAttempt implements ChannelHandler {
 
   private boolean deferred;
 
-  /** Whether the request is deferred for a reason that applies to every donor. */
-  private boolean queued;
-
   private String deferralReason = "";
 
   /** Dials {@code donor}, with the request in the first flight if there is one. */
@@ -45,7 +42,7 @@ final class JoinAttempt implements ChannelHandler {
   }
 
   JoinHedging.DonorState getState() {
-    if ((deferred && !queued) || channel.hasDialFailed()) {
+    if (deferred || channel.hasDialFailed()) {
       return JoinHedging.DonorState.UNAVAILABLE;
     }
     return channel.isConnected()
@@ -58,7 +55,9 @@ final class JoinAttempt implements ChannelHandler {
     if (!channel.isConnected() || channel.isSuspected()) {
       return "is unreachable (" + channel.getDialFailure() + ")";
     }
-    return deferred ? "has deferred the request (" + deferralReason + ")" : "has not answered";
+    return deferralReason.isEmpty()
+        ? "has not answered"
+        : "has deferred the request (" + deferralReason + ")";
   }
 
   void sendRequest(JoinRequest request) {
@@ -71,8 +70,10 @@ final class JoinAttempt implements ChannelHandler {
     if (message.hasJoinAccepted()) {
       joiner.handleAccepted(channel, message.getJoinAccepted());
     } else if (message.hasJoinDeferred()) {
-      deferred = true;
-      queued = message.getJoinDeferred().getSharedUplink();
+      // A busy donor that names no other serves the request itself, or names one soon.
+      deferred |=
+          !message.getJoinDeferred().getBusy()
+              || message.getJoinDeferred().getAlternativesCount() > 0;
       String reason = message.getJoinDeferred().getReason();
       deferralReason = reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
       joiner.handleDeferred(channel.getPeer(), message.getJoinDeferred());

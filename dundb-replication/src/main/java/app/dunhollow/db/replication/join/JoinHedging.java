@@ -17,6 +17,11 @@ import java.util.Map;
 public final class JoinHedging {
   static final long HEDGE_DELAY_MILLIS = 300;
 
+  /**
+   * A busy donor's answer waits for its uplink, and a second donor would admit the joiner again.
+   */
+  private static final long BUSY_HEDGE_DELAY_MILLIS = 2_000;
+
   /** What a joiner knows about one donor. */
   public enum DonorState {
     /** It has no stream, and may be dialed. */
@@ -58,6 +63,7 @@ public final class JoinHedging {
   private final Donors donors;
   private final Map<MachineId, Attempt> attempts = new LinkedHashMap<>();
   private long hedgeMillis;
+  private boolean donorsBusy;
 
   public JoinHedging(EventLoop loop, Donors donors) {
     this.loop = loop;
@@ -92,6 +98,19 @@ public final class JoinHedging {
     }
   }
 
+  /** Records that a donor has deferred the request because of other joiners. */
+  void markDonorsBusy() {
+    donorsBusy = true;
+  }
+
+  boolean areDonorsBusy() {
+    return donorsBusy;
+  }
+
+  private long getHedgeDelayMillis() {
+    return donorsBusy ? BUSY_HEDGE_DELAY_MILLIS : HEDGE_DELAY_MILLIS;
+  }
+
   private void dialDonors(Collection<Endpoint> candidates) {
     boolean waiting = false;
     for (MachineId donor : attempts.keySet()) {
@@ -104,7 +123,7 @@ public final class JoinHedging {
         donors.dialDonor(candidate, !hedging);
         if (!hedging) {
           waiting = true;
-          hedgeMillis = loop.getNowMillis() + HEDGE_DELAY_MILLIS;
+          hedgeMillis = loop.getNowMillis() + getHedgeDelayMillis();
           loop.runAgainBy(hedgeMillis);
         }
       }
@@ -126,7 +145,7 @@ public final class JoinHedging {
     attempt.awaitedSinceMillis = Math.min(attempt.awaitedSinceMillis, loop.getNowMillis());
     return !loop.pollDeadline(
         attempt.awaitedSinceMillis
-            + HEDGE_DELAY_MILLIS
+            + getHedgeDelayMillis()
             + Math.min(
                 attempt.connectedMillis - attempt.startMillis,
                 TransferMonitor.STALL_TIMEOUT_MILLIS));

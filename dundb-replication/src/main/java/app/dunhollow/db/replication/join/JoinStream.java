@@ -71,7 +71,7 @@ public final class JoinStream {
     long coveredBytes = snapshot == null ? 0 : snapshot.getState().getCoveredCommitBytes();
     if (log.getControlBytes() + log.getCommitBytes() - coveredBytes >= MAX_LOG_BYTES
         || (snapshot != null
-            && snapshot.getManifest().getByteCount() >= LocalIntroductions.MIN_SNAPSHOT_BYTES)) {
+            && snapshot.getManifest().getByteCount() >= SharedLinks.MIN_SNAPSHOT_BYTES)) {
       return null;
     }
     JoinStream stream = new JoinStream(log);

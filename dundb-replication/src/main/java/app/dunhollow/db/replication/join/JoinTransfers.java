@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.join;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.channel.EventLoop;
@@ -8,6 +9,7 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +120,7 @@ final class JoinTransfers {
   }
 
   /** Also ends the transfers of incomplete snapshots that no longer match {@code isArriving}. */
-  void removeEndedTransfers(Predicate<StoredSnapshot> isArriving) {
+  void removeEndedTransfers(Predicate<StoredSnapshot> isArriving, Consumer<MachineId> onEnd) {
     for (Iterator<Transfer> iterator = transfers.iterator(); iterator.hasNext(); ) {
       Transfer transfer = iterator.next();
       SyncSession session = transfer.session();
@@ -135,6 +137,7 @@ final class JoinTransfers {
       if (ended) {
         iterator.remove();
         transfer.retention().cancel();
+        onEnd.accept(session.getPeer());
       }
     }
   }

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.expiry.ExpiryClock;
+import app.dunhollow.db.replication.fetch.Bitmaps;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
@@ -20,6 +21,7 @@ import app.dunhollow.db.replication.proto.JoinAccepted;
 import app.dunhollow.db.replication.proto.JoinDeferred;
 import app.dunhollow.db.replication.proto.JoinRequest;
 import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.session.LogSummarizer;
@@ -235,6 +237,9 @@ public final class Joiner {
   }
 
   void handleDeferred(MachineId donor, JoinDeferred deferred) {
+    if (deferred.getBusy()) {
+      hedging.markDonorsBusy();
+    }
     EndpointMessages.fromMessages(deferred.getAlternativesList())
         .forEach(isCandidate(donor) ? this::addCandidate : search::addWriter);
   }
@@ -287,7 +292,9 @@ public final class Joiner {
   private String describeTransfer(SyncSession donor) {
     return donor.isCaughtUp()
         ? "lacks commits that the inviter held (the inviter must sync, and the group must be within its quota)"
-        : donor.getTransferProgress().describeWait();
+        : sharing.isLinkCongested()
+            ? "is serving many joiners behind this IP address in turn"
+            : donor.getTransferProgress().describeWait();
   }
 
   private void recordStreamFailure(Channel channel) {
@@ -309,7 +316,12 @@ public final class Joiner {
       transfer = null;
       return false;
     }
-    return monitor.isProgressing(channel, sharing.getArrivedBytes());
+    if (!hedging.areDonorsBusy() && !sharing.isLinkCongested()) {
+      return monitor.isProgressing(channel, sharing.getArrivedBytes());
+    }
+    StoredSnapshot partial = state.getSnapshots().getPartial();
+    boolean queued = partial != null && partial.getObjects().countStoredBytes() == 0;
+    return monitor.isProgressingInCongestion(channel, sharing.getArrivedBytes(), queued);
   }
 
   /** Returns the candidates, then the writers that the search has found. */
@@ -349,8 +361,16 @@ public final class Joiner {
         JoinRequest.newBuilder()
             .setProof(proof)
             .setWithoutSnapshot(withoutSnapshot)
-            .setRequestsObjects(transfer != null && state.getSnapshots().getPartial() != null)
             .setSummary(summarizer.describeFrontier(donor));
+    StoredSnapshot partial = state.getSnapshots().getPartial();
+    if (partial != null) {
+      request
+          .setRequestsObjects(true)
+          .setObjects(
+              ObjectRequest.newBuilder()
+                  .setSet(partial.getObjects().getId())
+                  .setAdded(Bitmaps.encode(partial.getObjects().listMissing())));
+    }
     OwnAddresses.listAddresses(state.getMachine(), state)
         .forEach(address -> request.addAddresses(address.uri()));
 

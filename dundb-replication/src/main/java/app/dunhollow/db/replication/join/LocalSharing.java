@@ -1,8 +1,5 @@
 package app.dunhollow.db.replication.join;
 
-import static java.util.Objects.requireNonNull;
-
-import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.LocalPort;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelHandler;
@@ -12,11 +9,14 @@ import app.dunhollow.db.replication.fetch.FetchScheduler;
 import app.dunhollow.db.replication.fetch.ObjectServer;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import app.dunhollow.db.replication.proto.JoinAccepted;
+import app.dunhollow.db.replication.proto.LocalPeers;
 import app.dunhollow.db.replication.proto.LocalReport;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.SyncComponent;
+import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * passes it on. The snapshot's id, which only admitted devices learn, authorizes a request; the
  * objects are encrypted.
  */
-public final class LocalSharing {
+public final class LocalSharing implements SyncComponent {
   static final long DURATION_MILLIS = 60_000;
 
   private final ReplicaState state;
@@ -44,10 +44,12 @@ public final class LocalSharing {
   private ByteString snapshotId = ByteString.EMPTY;
   private @Nullable LocalPort port;
   private @Nullable LocalSources sources;
-  private long endMillis;
+  private long endMillis = Long.MIN_VALUE;
 
-  /** The donor, until it knows that this device has the snapshot. */
+  /** The donor, until this device has the snapshot. */
   private @Nullable Channel donor;
+
+  private boolean congested;
 
   public LocalSharing(
       ReplicaState state,
@@ -89,69 +91,86 @@ public final class LocalSharing {
     server.handleRequest(request);
   }
 
+  @Override
+  public void handleMessage(SyncSession session, SyncMessage message) {
+    if (message.hasLocalPeers() && session.getChannel() == donor) {
+      addPeers(session.getChannel(), message.getLocalPeers());
+    }
+  }
+
   /** Sends what is due. Call it in every pass. */
   public void sendPending() {
-    if (port == null) {
-      return;
-    }
-    if (loop.pollDeadline(endMillis)) {
-      stop();
-      return;
-    }
-
-    ObjectSet objects = findSnapshotObjects();
-    requireNonNull(sources).updateSources(objects);
+    ObjectSet objects = donor == null ? null : findSnapshotObjects();
     if (donor != null && objects != null && objects.listMissing().isEmpty()) {
-      sendOffer(donor, snapshotId);
-      donor = null;
-      extendDuration();
+      sendOffer(donor);
+      closeSources();
+    } else if (donor != null && donor.isClosed()) {
+      closeSources();
+    } else if (sources != null) {
+      sources.updateSources(objects);
+    }
+    if (port != null && donor == null && loop.pollDeadline(endMillis)) {
+      stop();
     }
     List.copyOf(servers.values()).forEach(server -> server.sendObjects(ObjectPurpose.LOG_ITEM));
   }
 
   /** Closes the port and the local streams. */
   public void stop() {
-    if (port == null) {
-      return;
-    }
-
-    requireNonNull(sources).close();
+    closeSources();
     List.copyOf(servers.keySet()).forEach(Channel::close);
-    port.lease().cancel();
-    port = null;
-    sources = null;
-    donor = null;
+    if (port != null) {
+      port.lease().cancel();
+      port = null;
+    }
   }
 
   void startJoin(Channel newDonor, JoinAccepted accepted) {
     stop();
-    List<Endpoint> peers = EndpointMessages.fromMessages(accepted.getLocalPeers().getPeersList());
-    port = accepted.hasLocalPeers() ? state.getMachine().network().openLocalPort() : null;
-    if (port != null) {
-      donor = newDonor;
-      snapshotId = accepted.getSnapshotId();
-      sources = new LocalSources(loop, channels, fetchScheduler, newDonor, accepted, peers);
-      if (peers.isEmpty()) {
-        sendOffer(newDonor, ByteString.EMPTY);
-      }
-      extendDuration();
+    snapshotId = accepted.getSnapshotId();
+    donor = snapshotId.isEmpty() ? null : newDonor;
+    congested = false;
+    if (accepted.hasLocalPeers() && donor != null) {
+      addPeers(newDonor, accepted.getLocalPeers());
     }
   }
 
-  /** Returns how much has arrived from local devices since {@link #startJoin}. */
+  /** Returns whether the donor has reported that many joiners share this device's link. */
+  boolean isLinkCongested() {
+    return congested;
+  }
+
+  /** Returns how much has arrived from local devices during the present download. */
   long getArrivedBytes() {
     return sources == null ? 0 : sources.getArrivedBytes();
   }
 
-  private void sendOffer(Channel channel, ByteString completeSnapshotId) {
-    LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(completeSnapshotId);
-    requireNonNull(port).addresses().forEach(address -> report.addAddresses(address.uri()));
-    channel.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
+  private void addPeers(Channel channel, LocalPeers peers) {
+    congested |= peers.getCongested();
+    if (sources == null) {
+      port = state.getMachine().network().openLocalPort();
+      sources = new LocalSources(loop, channels, fetchScheduler, channel, snapshotId);
+    }
+    if (port != null) {
+      sources.addPeers(peers);
+    }
   }
 
-  private void extendDuration() {
-    endMillis = loop.getNowMillis() + DURATION_MILLIS;
-    loop.runAgainBy(endMillis);
+  private void closeSources() {
+    if (sources != null) {
+      sources.close();
+    }
+    sources = null;
+    donor = null;
+  }
+
+  private void sendOffer(Channel channel) {
+    if (port != null) {
+      LocalReport.Builder report = LocalReport.newBuilder().setSnapshotId(snapshotId);
+      port.addresses().forEach(address -> report.addAddresses(address.uri()));
+      channel.sendMessage(SyncMessage.newBuilder().setLocalReport(report));
+      endMillis = loop.getNowMillis() + DURATION_MILLIS;
+    }
   }
 
   private @Nullable ObjectSet findObjects(ObjectSetId id) {

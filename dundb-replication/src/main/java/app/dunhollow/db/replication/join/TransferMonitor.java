@@ -18,6 +18,8 @@ final class TransferMonitor {
   private static final long FIRST_FLIGHT_BYTES = 64 * 1024;
 
   private static final long MIN_SILENCE_MILLIS = 200;
+  private static final int CONGESTED_FACTOR = 2;
+  private static final int QUEUED_FACTOR = 16;
 
   /** Packets cause no event until they complete a message. */
   private static final long POLL_MILLIS = 100;
@@ -46,6 +48,29 @@ final class TransferMonitor {
 
   /** {@code localBytes} have arrived from other sources since the start of the transfer. */
   boolean isProgressing(Channel channel, long localBytes) {
+    recordArrivals(channel, localBytes);
+    long flightGapMillis =
+        arrivedBytes < FIRST_FLIGHT_BYTES ? channel.getStream().getRoundTripMillis() : 0;
+    silent = loop.pollDeadline(arrivalMillis + flightGapMillis + silenceMillis);
+    stalled = loop.pollDeadline(progressMillis + stallTimeoutMillis);
+    loop.runAgainBy(arrivalMillis + POLL_MILLIS);
+    return !silent && !stalled;
+  }
+
+  /**
+   * Like {@link #isProgressing}, while other joiners fill a link. A pause then says nothing about
+   * the donor, least of all while the objects are {@code queued}, and a second donor adds load.
+   */
+  boolean isProgressingInCongestion(Channel channel, long localBytes, boolean queued) {
+    recordArrivals(channel, localBytes);
+    silent = false;
+    stalled =
+        loop.pollDeadline(
+            progressMillis + stallTimeoutMillis * (queued ? QUEUED_FACTOR : CONGESTED_FACTOR));
+    return !stalled && channel.isBidirectional();
+  }
+
+  private void recordArrivals(Channel channel, long localBytes) {
     long nowMillis = loop.getNowMillis();
     long roundTripMillis = channel.getStream().getRoundTripMillis();
     long previousBytes = arrivedBytes;
@@ -61,10 +86,5 @@ final class TransferMonitor {
       silenceMillis = silent ? 2 * Math.max(silenceMillis, roundTripMillis) : silenceMillis;
       arrivalMillis = nowMillis;
     }
-    long flightGapMillis = arrivedBytes < FIRST_FLIGHT_BYTES ? roundTripMillis : 0;
-    silent = loop.pollDeadline(arrivalMillis + flightGapMillis + silenceMillis);
-    stalled = loop.pollDeadline(progressMillis + stallTimeoutMillis);
-    loop.runAgainBy(arrivalMillis + POLL_MILLIS);
-    return !silent && !stalled;
   }
 }

@@ -201,9 +201,9 @@ public final class LogSender {
    * Starts the stream to a joiner with {@code snapshot}, in place of the entries that it covers.
    */
   public void startWithSnapshot(
-      StoredSnapshot snapshot, long pushedBytes, List<KeyShares> keyShares) {
+      StoredSnapshot snapshot, @Nullable ByteString pushedObjects, List<KeyShares> keyShares) {
     stageControls(snapshot);
-    offers.offerJoinSnapshot(snapshot, pushedBytes, keyShares);
+    offers.offerJoinSnapshot(snapshot, pushedObjects, keyShares);
     position = peerCoverage.extendPrefix(position, log.getEnd());
   }
 

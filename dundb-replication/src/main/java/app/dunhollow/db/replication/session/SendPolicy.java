@@ -5,6 +5,7 @@ import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.RangeOffer;
 import app.dunhollow.db.replication.proto.RangeRequest;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -62,6 +63,9 @@ public final class SendPolicy {
 
   /** The prefix that the peer may receive before its admission has arrived in order. */
   private long provedPosition;
+
+  /** The prefix that is sent while the peer downloads the snapshot of its join. */
+  private long downloadLimitPosition = Long.MAX_VALUE;
 
   SendPolicy(
       ReplicaState state,
@@ -124,13 +128,23 @@ public final class SendPolicy {
     if (!isSending()) {
       return;
     }
-    long endPosition = Math.min(state.getLog().getEnd(), departureDelay.computeSendLimit(session));
+    if (!session.getObjectServer().hasTransfer(ObjectPurpose.LOG_ITEM)) {
+      downloadLimitPosition = Long.MAX_VALUE;
+    }
+    long endPosition =
+        Math.min(
+            Math.min(state.getLog().getEnd(), downloadLimitPosition),
+            departureDelay.computeSendLimit(session));
     sendGrantedItems(endPosition, awaitedPosition);
     if (sender.hasSent(grantedPosition) && !sender.hasSent(endPosition)) {
       grantItems(session, endPosition);
       sendGrantedItems(endPosition, awaitedPosition);
     }
     sender.announcePosition(requestedPosition);
+  }
+
+  void limitDuringDownload(long position) {
+    downloadLimitPosition = position;
   }
 
   /** Records that the peer has proved its membership against all records of the present log. */

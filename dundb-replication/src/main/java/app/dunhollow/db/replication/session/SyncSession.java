@@ -174,6 +174,10 @@ public final class SyncSession implements ChannelHandler {
     return exchange;
   }
 
+  public ObjectServer getObjectServer() {
+    return server;
+  }
+
   public OptionalSnapshots getOptionalSnapshots() {
     return optionalSnapshots;
   }
@@ -310,6 +314,11 @@ public final class SyncSession implements ChannelHandler {
     joinTargetPosition = state.getLog().getEnd();
   }
 
+  /** Sends nothing after the join's target until the peer has its snapshot. */
+  public void postponeLaterEntries() {
+    sendPolicy.limitDuringDownload(joinTargetPosition);
+  }
+
   /** Reevaluates the peer's membership, and ends the session if the peer has none. */
   public void updateTrust() {
     if (trusted && trustVersion == state.getMembershipVersion()) {
@@ -433,6 +442,7 @@ public final class SyncSession implements ChannelHandler {
       case RANGE_REQUEST -> sendPolicy.handleRequest(message.getRangeRequest());
       case FRONTIER_REQUEST -> exchange.sendFrontier(/* restart= */ false);
       case OBJECT_REQUEST -> server.handleRequest(message.getObjectRequest());
+      case LOCAL_PEERS -> components.forEach(component -> component.handleMessage(this, message));
       default -> {
         if (!state.getGate().isSendOnly() || message.hasCommitsRefused()) {
           orderedMessages.addMessage(message);

@@ -12,8 +12,10 @@ import app.dunhollow.db.replication.proto.ObjectPurpose;
 import app.dunhollow.db.replication.proto.ObjectRequest;
 import app.dunhollow.db.replication.proto.ObjectSetId;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.transport.virtual.Bottleneck;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,7 @@ class LocalSharingTest {
   private final TestGroup group = new TestGroup(3, DELAY_MILLIS);
   private final List<TestMachine> joiners = new ArrayList<>();
   private Invitation invitation;
+  private boolean blocksUdp;
 
   @BeforeEach
   void createGroup() {
@@ -102,15 +105,85 @@ class LocalSharingTest {
   }
 
   @Test
-  void probedPeerSendsNoObjects() {
+  void firstPeerThatIsReachedTakesOverFromTheDonor() {
     joinDevices(3, true);
-    TestMachine peer = joiners.get(2);
+    TestMachine joiner = startJoin("school", true);
+    group.hosts.forEach(
+        host -> group.getLink(host, joiner).getBottleneck().setBytesPerSecond(20_000));
+
+    group.assertWithin(
+        2_500, () -> group.getLink(joiners.get(2), joiner).getByteCount() > GROUP_BYTES * 3 / 4);
+  }
+
+  @Test
+  void joinersShareLocallyWhereUdpToTheHostsIsBlocked() {
+    blocksUdp = true;
+    group.network.emulateSlowStart(14_600);
+    joinDevices(4, true);
 
     TestMachine joiner = startJoin("school", true);
-    group.hosts.forEach(host -> group.getLink(host, joiner).stallAfterBytes(GROUP_BYTES / 4));
-    group.scheduler.advanceTime(2_500);
 
-    assertThat(group.getLink(peer, joiner).getByteCount()).isBetween(1L, GROUP_BYTES / 20L);
+    assertJoinsWithin(4 * DELAY_MILLIS + 400, joiner);
+    assertThat(countHostBytes(joiner)).isLessThan(GROUP_BYTES / 20);
+  }
+
+  @Test
+  void joinerPullsEachObjectFromOneOfSeveralPeers() {
+    joinDevices(6, true);
+    List<TestMachine> peers = List.copyOf(joiners.subList(2, 6));
+    TestMachine joiner = startJoin("school", true);
+    peers.forEach(peer -> group.getLink(peer, joiner).getBottleneck().setBytesPerSecond(300_000));
+
+    // One peer alone needs 2 s.
+    assertJoinsWithin(2 * DELAY_MILLIS + 1_100, joiner);
+
+    assertThat(peers)
+        .allMatch(peer -> group.getLink(peer, joiner).getByteCount() > GROUP_BYTES / 8);
+    assertThat(peers.stream().mapToLong(joiner::getReceivedBytes).sum())
+        .isLessThan(GROUP_BYTES * 5L / 4);
+  }
+
+  @Test
+  void donorKeepsServingTheSharedSnapshotAfterANewerOneIsBuilt() {
+    joinDevices(4, true);
+    long weight = group.hosts.get(0).replica.getSnapshotWeight();
+    group.founder.writeRows("later", 10, GROUP_BYTES / 60);
+    group.assertWithin(
+        15_000,
+        () -> group.hosts.stream().allMatch(host -> host.replica.getSnapshotWeight() > weight));
+
+    TestMachine joiner = startJoin("school", true);
+
+    assertJoinsWithin(5_000, joiner);
+    assertThat(countHostBytes(joiner)).isLessThan(GROUP_BYTES / 3);
+  }
+
+  @Test
+  void joinersOnACongestedLinkAskNoSecondDonor() {
+    List<TestMachine> crowd = startCongestedJoins();
+    group.scheduler.advanceTime(3_000);
+    group.assertWithin(30_000, () -> crowd.stream().allMatch(TestMachine::isWritable));
+
+    assertThat(crowd)
+        .allMatch(
+            joiner ->
+                group.hosts.stream().filter(host -> joiner.getReceivedBytes(host) > 5_000).count()
+                    == 1);
+    assertThat(crowd.stream().mapToLong(this::countHostBytes).sum())
+        .isLessThan(3L * crowd.size() * GROUP_BYTES / 2);
+  }
+
+  @Test
+  void joinersOnACongestedLinkLeaveADonorThatFails() {
+    List<TestMachine> crowd = startCongestedJoins();
+    group.scheduler.advanceTime(3_000);
+
+    group.hosts.stream()
+        .max(Comparator.comparingLong(crowd.get(0)::getReceivedBytes))
+        .orElseThrow()
+        .powerOff();
+
+    group.assertWithin(30_000, () -> crowd.stream().allMatch(TestMachine::isWritable));
   }
 
   @Test
@@ -195,6 +268,18 @@ class LocalSharingTest {
     return peer.receivedMessages;
   }
 
+  /** The link needs 12 s for these joins. */
+  private List<TestMachine> startCongestedJoins() {
+    Bottleneck downlink = new Bottleneck();
+    downlink.setBytesPerSecond(1_000_000);
+    for (int index = 0; index < 20; index++) {
+      TestMachine joiner = startJoin("school", false);
+      group.hosts.forEach(host -> group.getLink(host, joiner).addBottleneck(downlink));
+    }
+    group.founder.powerOff();
+    return joiners;
+  }
+
   private long timeFirstJoin() {
     long startMillis = group.scheduler.getMonotonicMillis();
     joinDevices(1, true);
@@ -210,6 +295,11 @@ class LocalSharingTest {
   private TestMachine startJoin(String publicHost, boolean reachesPeers) {
     TestMachine joiner = group.startJoin(invitation);
     joiner.transport.setPublicHost(publicHost);
+    if (blocksUdp) {
+      List<TestMachine> donors = new ArrayList<>(group.hosts);
+      donors.add(group.founder);
+      donors.forEach(donor -> group.getLink(joiner, donor).blockDatagramsAfter(0));
+    }
     joiners.forEach(peer -> group.network.setDelayMillis(peer.transport, joiner.transport, 2));
     if (!reachesPeers) {
       group.partition(joiners, List.of(joiner));

@@ -29,6 +29,7 @@ import picocli.CommandLine.Mixin;
 public final class ClassroomBenchCommand implements Callable<Integer> {
   private static final int SIGNATURE_CACHE_SLOT_COUNT = 1 << 18;
   private static final int HISTORY_COMMIT_BYTES = 30_000;
+  private static final int SLOWEST_JOIN_COUNT = 8;
   private static final long SETTLE_MILLIS = 30_000;
   private static final long STEP_MILLIS = 10;
   private static final long TIMEOUT_MILLIS = 120_000;
@@ -36,8 +37,9 @@ public final class ClassroomBenchCommand implements Callable<Integer> {
   /**
    * @param seconds each join's time until its first write; infinite if it did not end
    * @param floorSeconds the time of one snapshot per joiner on the school's downlink, or 0
-   * @param sentFactor the bytes that were sent to the joiners from outside of their local network
-   *     until the last join ended, as a multiple of their snapshots
+   * @param sentFactor the mean of what a joiner was sent from outside of its local network, until a
+   *     round trip after its write, as a multiple of the snapshot
+   * @param totalFactor the same until the last join ended
    * @param convergenceSeconds from the last join until every joiner holds every first write
    */
   record ClassroomReport(
@@ -45,9 +47,11 @@ public final class ClassroomBenchCommand implements Callable<Integer> {
       double p90Seconds,
       double floorSeconds,
       double sentFactor,
+      double totalFactor,
       long admissionCount,
       double convergenceSeconds,
       Map<String, Long> bytesByPurpose,
+      List<JoinTime> slowestJoins,
       List<String> failures)
       implements Report {
     @Override
@@ -55,21 +59,31 @@ public final class ClassroomBenchCommand implements Callable<Integer> {
       return List.of(
           String.format(
               Locale.ROOT,
-              "p50 %.1f s  p90 %.1f s  p99 %.1f s  max %.1f s  floor %.1f s  sent %.2f B  admissions %d  equal after %.1f s",
+              "p50 %.1f s  p90 %.1f s  p99 %.1f s  max %.1f s  floor %.1f s  sent %.2f B (%.2f in all)  admissions %d  equal after %.1f s",
               seconds.p50(),
               p90Seconds,
               seconds.p99(),
               seconds.max(),
               floorSeconds,
               sentFactor,
+              totalFactor,
               admissionCount,
               convergenceSeconds));
     }
   }
 
-  private record Join(VirtualMachine device, long startMillis) {}
+  /** One join, from the start of the first; {@code seconds} is infinite if it did not end. */
+  record JoinTime(double startSeconds, int delayMillis, double seconds) {}
+
+  private record Join(VirtualMachine device, long offsetMillis, int delayMillis) {
+    JoinTime finishAt(double endMillis) {
+      return new JoinTime(offsetMillis / 1e3, delayMillis, (endMillis - offsetMillis) / 1e3);
+    }
+  }
 
   @Mixin private ClassroomOptions options = new ClassroomOptions();
+
+  private long joinBytes;
 
   @Override
   public Integer call() throws IOException {
@@ -111,69 +125,74 @@ public final class ClassroomBenchCommand implements Callable<Integer> {
     List<Join> joins = new ArrayList<>();
     for (int index = 0; index < options.joinerCount; index++) {
       VirtualMachine device = cluster.createDevice();
-      links.addDevice(device, profile, profile.delay().drawMillis(cluster.workload), cluster.hosts);
+      int delayMillis = profile.delay().drawMillis(cluster.workload);
+      links.addDevice(device, profile, delayMillis, cluster.hosts);
       long offsetMillis =
           (long) (cluster.workload.nextDouble() * options.arrivalWindowSeconds * 1_000);
-      joins.add(new Join(device, cluster.getNowMillis() + offsetMillis));
+      joins.add(new Join(device, offsetMillis, delayMillis));
     }
     cluster.ledger.drainCounts(0);
     long initialBytes = cluster.countAllSentBytes();
-    List<Double> seconds = timeJoins(cluster, invitation, joins);
+    List<JoinTime> times = timeJoins(cluster, invitation, joins);
+    times.sort(Comparator.comparingDouble(JoinTime::seconds).reversed());
     Map<String, Long> bytesByPurpose = new LinkedHashMap<>();
     cluster
         .ledger
-        .drainCounts(cluster.countAllSentBytes() - initialBytes)
+        .drainCounts(cluster.countAllSentBytes() + links.countLocalBytes() - initialBytes)
         .forEach((purpose, byteCount) -> bytesByPurpose.put(purpose.getLabel(), byteCount));
     double totalBytes = (double) snapshotBytes * joins.size();
-    long sentBytes = 0;
-    for (Join join : joins) {
-      sentBytes +=
-          cluster.machines.stream()
-              .mapToLong(sender -> cluster.countBytes(sender, join.device()))
-              .sum();
-    }
+    long sentBytes =
+        joins.stream().mapToLong(join -> cluster.countReceivedBytes(join.device())).sum();
     List<String> failures = new ArrayList<>();
     long endMillis = cluster.getNowMillis();
-    if (seconds.contains(Double.POSITIVE_INFINITY)) {
+    if (Double.isInfinite(times.get(0).seconds())) {
       failures.add("A join has not ended " + TIMEOUT_MILLIS + " ms after the last arrival");
     } else if (!cluster.waitUntil(
         () -> joins.stream().allMatch(join -> join.device().commits.containsFirst(joins.size())),
         TIMEOUT_MILLIS)) {
       failures.add("Commits are missing " + TIMEOUT_MILLIS + " ms after the last join");
     }
+    double convergenceSeconds = (cluster.getNowMillis() - endMillis) / 1e3;
+    cluster.scheduler.advanceTime(2L * profile.delay().maxMillis());
     return new ClassroomReport(
-        Distribution.of(seconds, value -> value),
-        seconds.stream().sorted().toList().get((seconds.size() * 9 + 9) / 10 - 1),
+        Distribution.of(times, JoinTime::seconds),
+        times.get(times.size() / 10).seconds(),
         profile.site() == LinkProfile.Site.NONE ? 0 : totalBytes / (options.siteMegabits * 125_000),
+        joinBytes / totalBytes,
         sentBytes / totalBytes,
         cluster.countAdmissions(),
-        (cluster.getNowMillis() - endMillis) / 1e3,
+        convergenceSeconds,
         bytesByPurpose,
+        times.subList(0, Math.min(times.size(), SLOWEST_JOIN_COUNT)),
         failures);
   }
 
   /** Each joiner writes one commit as soon as it may. */
-  private static List<Double> timeJoins(
+  private List<JoinTime> timeJoins(
       VirtualCluster cluster, Invitation invitation, List<Join> joins) {
     Deque<Join> waiting =
         new ArrayDeque<>(
-            joins.stream().sorted(Comparator.comparingLong(Join::startMillis)).toList());
-    long deadlineMillis = waiting.getLast().startMillis() + TIMEOUT_MILLIS;
+            joins.stream().sorted(Comparator.comparingLong(Join::offsetMillis)).toList());
+    long endMillis = waiting.getLast().offsetMillis() + TIMEOUT_MILLIS;
     List<Join> running = new ArrayList<>();
-    List<Double> seconds = new ArrayList<>();
-    while (seconds.size() < joins.size() && cluster.getNowMillis() < deadlineMillis) {
-      while (!waiting.isEmpty() && waiting.getFirst().startMillis() <= cluster.getNowMillis()) {
+    List<JoinTime> times = new ArrayList<>();
+    for (long millis = 0;
+        times.size() < joins.size() && millis < endMillis;
+        millis += STEP_MILLIS) {
+      while (!waiting.isEmpty() && waiting.getFirst().offsetMillis() <= millis) {
         cluster.startJoin(waiting.getFirst().device(), invitation);
         running.add(waiting.removeFirst());
       }
-      cluster.scheduler.advanceTime(STEP_MILLIS);
       for (Join join : running.stream().filter(each -> each.device().isWritable()).toList()) {
         running.remove(join);
-        join.device().writeCommit(seconds.size());
-        seconds.add((cluster.getNowMillis() - join.startMillis()) / 1e3);
+        join.device().writeCommit(times.size());
+        cluster.scheduler.schedule(
+            2L * join.delayMillis(), () -> joinBytes += cluster.countReceivedBytes(join.device()));
+        times.add(join.finishAt((double) millis));
       }
+      cluster.scheduler.advanceTime(STEP_MILLIS);
     }
-    running.forEach(join -> seconds.add(Double.POSITIVE_INFINITY));
-    return seconds;
+    running.forEach(join -> times.add(join.finishAt(Double.POSITIVE_INFINITY)));
+    return times;
   }
 }

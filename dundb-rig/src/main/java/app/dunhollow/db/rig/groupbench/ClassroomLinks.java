@@ -5,6 +5,7 @@ import app.dunhollow.db.transport.virtual.Bottleneck;
 import app.dunhollow.db.transport.virtual.Impairments;
 import app.dunhollow.db.transport.virtual.VirtualLink;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ final class ClassroomLinks {
 
   private final VirtualNetwork network;
   private final Map<VirtualMachine, Device> devices = new LinkedHashMap<>();
+  private final List<VirtualLink> localLinks = new ArrayList<>();
   private final Bottleneck siteDownlink;
   private final Bottleneck siteUplink;
 
@@ -63,6 +65,10 @@ final class ClassroomLinks {
             });
   }
 
+  long countLocalBytes() {
+    return localLinks.stream().mapToLong(VirtualCluster::countBytes).sum();
+  }
+
   private void configureLink(VirtualMachine sender, VirtualMachine receiver, LinkProfile profile) {
     Device from = devices.get(sender);
     Device to = devices.get(receiver);
@@ -95,6 +101,7 @@ final class ClassroomLinks {
           network.addLocalLink(sender.transport, receiver.transport, from.localUplink());
       local.setDelayMillis(LinkProfile.LOCAL_DELAY_MILLIS);
       local.addBottleneck(to.localDownlink());
+      localLinks.add(local);
     }
   }
 

@@ -10,6 +10,8 @@ final class TrafficLedger {
     /** The first copy of an entry that a device has received. */
     USEFUL,
     DUPLICATE,
+    /** The chunks of snapshots. */
+    OBJECT,
     /** Tips in summaries, offers, requests and assumptions. */
     FRONTIER,
     /** All other content of sync messages. */

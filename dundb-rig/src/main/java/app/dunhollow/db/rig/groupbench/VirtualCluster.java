@@ -112,12 +112,20 @@ final class VirtualCluster {
 
   /** Returns the size of all packets from {@code sender} to {@code receiver}, with IP headers. */
   long countBytes(VirtualMachine sender, VirtualMachine receiver) {
-    VirtualLink link = network.getLink(sender.transport, receiver.transport);
+    return countBytes(network.getLink(sender.transport, receiver.transport));
+  }
+
+  static long countBytes(VirtualLink link) {
     return link.getByteCount() + TrafficLedger.PACKET_OVERHEAD_BYTES * link.getPacketCount();
   }
 
   long countSentBytes(VirtualMachine sender) {
     return machines.stream().mapToLong(receiver -> countBytes(sender, receiver)).sum();
+  }
+
+  /** Includes the packets that the link has dropped. */
+  long countReceivedBytes(VirtualMachine receiver) {
+    return machines.stream().mapToLong(sender -> countBytes(sender, receiver)).sum();
   }
 
   long countAllSentBytes() {

@@ -112,7 +112,9 @@ final class VirtualMachine {
                 .mapToLong(tip -> tip.getSerializedSize())
                 .sum();
     ledger.addMessageBytes(Purpose.FRONTIER, frontierBytes);
-    ledger.addMessageBytes(Purpose.STATUS, bytes.size() - entryBytes - frontierBytes);
+    long objectBytes = message.getObjectReply().getContent().size();
+    ledger.addMessageBytes(Purpose.OBJECT, objectBytes);
+    ledger.addMessageBytes(Purpose.STATUS, bytes.size() - entryBytes - frontierBytes - objectBytes);
   }
 
   private boolean isOwnEntry(ByteString entry) {

@@ -40,14 +40,14 @@ public final class PathSet {
     return activePaths;
   }
 
-  /** Returns the cost of the active paths, or {@link Integer#MAX_VALUE} if there is none. */
-  /** Returns the remote host of the active path, if that carries datagrams directly. */
+  /** Returns the remote host of the active path, unless that is a relay. */
   public @Nullable Object findDirectHost() {
-    return activePaths.isEmpty() || getActiveCost() > 0
+    return activePaths.isEmpty() || getActiveCost() >= PacketChannel.RELAY_COST
         ? null
         : activePaths.get(0).getChannel().getRemoteHost();
   }
 
+  /** Returns the cost of the active paths, or {@link Integer#MAX_VALUE} if there is none. */
   public int getActiveCost() {
     return activePaths.isEmpty() ? Integer.MAX_VALUE : activePaths.get(0).getChannel().getCost();
   }
