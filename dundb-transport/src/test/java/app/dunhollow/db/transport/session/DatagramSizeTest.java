@@ -1,5 +1,8 @@
 package app.dunhollow.db.transport.session;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import app.dunhollow.db.transport.virtual.Impairments;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -42,6 +45,27 @@ class DatagramSizeTest extends SessionFixture {
     scheduler.advanceTime(60_000);
 
     assertThat(streams).map(stream -> stream.closeReason).containsOnlyNulls();
+  }
+
+  /** A queue that counts bytes has room for a small datagram long before it has any for a large one. */
+  @Test
+  void lossOfAllLargeDatagramsBehindAQueueIsNoBlackHole() {
+    client.packets.firewall = channel -> !channel.isReliable();
+    RecordedStream opened = client.open(server);
+    waitUntil(() -> opened.receivedBytes == CONTENT.size(), 5_000);
+    downlink.setDelayMillis(downlink.getDelayMillis() + 200);
+    for (int count = 0; count < 20; count++) {
+      server.accepted.get(0).stream.sendMessage(Bytes.wrap(new byte[1]));
+      scheduler.advanceTime(100);
+    }
+    downlink.setMaxDatagramBytes(600);
+
+    server.accepted.get(0).stream.sendMessage(CONTENT);
+    scheduler.advanceTime(12_000);
+    downlink.setMaxDatagramBytes(Integer.MAX_VALUE);
+
+    waitUntil(() -> opened.isClosed() || opened.receivedBytes > 2L * CONTENT.size(), 30_000);
+    assertThat(opened.closeReason).isNull();
   }
 
   @Test
