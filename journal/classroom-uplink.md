@@ -98,8 +98,29 @@ The floor is the time of all bytes on the link.
 On real processes, 30 joins of 2,000 rows in 3 s from a relayed member on `mobile` took 3.0 / 5.6 s, against 4.7 / 6.2 s, and that member sent 73 KB per join
 against 82. That is one run each, side by side on a shared machine. `school` was not run on real processes with this change.
 
-**Open:** with under 25 kbit/s per session, as for 200 joins on 5 Mbit/s, first flights are lost whole and sessions move to TCP, which the bucket does not pace.
-That takes twice the floor, and 100 joins on 1 Mbit/s do not finish in 200 s. The donor must admit fewer there. Virtual TCP has no congestion control, which overstates this.
+## Ten kilobits per session
 
-The same overload made `BlackHoleDetector` end 2 to 12 of those 200 sessions. It now ignores losses under a queue, each lost small packet counts against it, and a padded ping
-lifts its limit. That left at most one ended session.
+In virtual time, 100 transfers of 50 KB on 1 Mbit/s did not finish in 200 s. **That was mostly the model.** A virtual TCP connection has no congestion control and loses nothing, so the
+800 parallel ones of sessions that had fallen back filled the queue and starved UDP. On real sockets, in network namespaces with `tbf`, a queue of 100 ms, a delay line and BBR, they finished. That run showed two real bugs:
+
+| Bug | Fix |
+| --- | --- |
+| The first flights exceeded the link thirty times. The first decrease is bounded to a quarter, and the floor was 40% of *that*, so the rate stayed at three times the link's. | The floor is 40% of a rate that was delivered. |
+| `tbf` counts bytes, so it passes small packets and drops large ones, and its queue was below the detector's 60 ms. `BlackHoleDetector` ended 39 to 108 sessions. | A loss does not count while the link is full and delivers other sessions' large packets. |
+
+The last transfer's seconds, and the ended sessions, in one run each on a busy machine. The two fixes were not timed apart.
+
+| Transfers, link, round trip | Floor | Before | After | After, and TCP takes turns too |
+| --- | --- | --- | --- | --- |
+| 100 of 50 KB, 1 Mbit/s, 50 ms | 40 | 67.3, 61; again 78.5, 108 | 49.7, 0 | 53.9, 0 |
+| The same at 600 ms | 40 | 64.1, 39 | 54.0, 0 | 52.1, 0 |
+| 200 of 100 KB, 5 Mbit/s, 50 ms | 32 | 38.5, 0 | 42.4, 0 | 39.3, 0 |
+| The same at 600 ms | 32 | 36.5, 1 | 39.8, 0 | 39.4, 0 |
+
+The last column is [a patch](../prototypes/tcp-turns) that charges TCP packets to the bucket, and counts a late one as lost. It cut the virtual case of 200 transfers from over 180 s to 40, but gains nothing clear
+on a real kernel, and would take a lossy connection's delays for congestion. The 5 Mbit/s rows are 3-4 s worse than before, which one run does not tell from noise.
+A virtual connection that drops at a full queue and backs off (in the same directory) starves single connections, and failed five tests of the transport. So virtual figures of an overloaded link with TCP remain too pessimistic.
+
+**Random loss.** At 22% of it, the bucket took eight transfers of a host for congestion. A host's first decrease now needs 35% while at most 12 transfers run. The last of eight takes 5.5-5.8 s instead of
+10.4-16.0 at delays of 50-900 ms, and 2.3-2.9 s instead of 11.3-15.3 at 50 ms (three seeds). Eight or twelve on a full link of 5 to 20 Mbit/s change by at most 1.2 s either way. A phone keeps the 20%: without the bucket it takes 34-58 s
+instead of 17-26.

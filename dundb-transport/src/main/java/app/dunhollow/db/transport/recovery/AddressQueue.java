@@ -38,7 +38,15 @@ final class AddressQueue {
   /** The first decrease needs more, because the senders may have been far below the capacity. */
   private static final double MAX_UNMEASURED_LOSS_RATE = 0.2;
 
-  /** Of the highest estimate. A lower rate would not end a loss that has other causes. */
+  /**
+   * The same for a few transfers of a host. Their sessions cope with a full link, while a rate that
+   * follows random loss starves the last of them. See journal/classroom-uplink.md.
+   */
+  private static final double MAX_LOSS_RATE_OF_FEW = 0.35;
+
+  private static final int MAX_FEW_COUNT = 12;
+
+  /** Of the highest delivered rate. A lower rate would not end a loss that has other causes. */
   private static final double MIN_RATE_FRACTION = 0.4;
 
   private static final double MIN_DELIVERED_FRACTION = 0.25;
@@ -105,6 +113,7 @@ final class AddressQueue {
   }
 
   private final Object remoteHost;
+  private final boolean fastUplink;
   private final List<Transfer> queue = new ArrayList<>(0);
   private final LossHistory history = new LossHistory();
   private int transferCount;
@@ -116,9 +125,11 @@ final class AddressQueue {
   private long decreaseMicros = Long.MIN_VALUE;
   private boolean limited;
   private volatile boolean measured;
+  private volatile long largeDeliveryMicros = Long.MIN_VALUE;
   private int growthCount;
 
-  AddressQueue(Object remoteHost) {
+  AddressQueue(Object remoteHost, boolean fastUplink) {
+    this.fastUplink = fastUplink;
     this.remoteHost = remoteHost;
   }
 
@@ -139,6 +150,15 @@ final class AddressQueue {
     return measured;
   }
 
+  void recordLargeDelivery(long nowMicros) {
+    largeDeliveryMicros = nowMicros;
+  }
+
+  /** Returns whether the link is full, and has delivered a large datagram since {@code micros}. */
+  boolean carriesLargeDatagrams(long micros) {
+    return measured && largeDeliveryMicros >= micros;
+  }
+
   /** Counts a packet, which need not belong to a transfer. */
   synchronized void chargeBytes(int byteCount, long nowMicros) {
     creditBytes = Math.max(-bytesPerSecond / 2, creditBytes - byteCount);
@@ -156,8 +176,7 @@ final class AddressQueue {
     if (sample == null || sample.startMicros() < decreaseMicros) {
       return;
     }
-    if (sample.lossRate() > (measured ? MAX_LOSS_RATE : MAX_UNMEASURED_LOSS_RATE)
-        && transferCount >= MIN_CONTROLLED_COUNT) {
+    if (sample.lossRate() > getMaxLossRate() && transferCount >= MIN_CONTROLLED_COUNT) {
       decreaseRate(sample);
       decreaseMicros = nowMicros;
       growthCount = 0;
@@ -168,6 +187,15 @@ final class AddressQueue {
     limited = false;
   }
 
+  private double getMaxLossRate() {
+    if (measured) {
+      return MAX_LOSS_RATE;
+    }
+    return fastUplink && transferCount <= MAX_FEW_COUNT
+        ? MAX_LOSS_RATE_OF_FEW
+        : MAX_UNMEASURED_LOSS_RATE;
+  }
+
   /** Other traffic can displace nearly all packets for a moment, so each step is bounded. */
   private void decreaseRate(LossHistory.Sample sample) {
     double capacity =
@@ -176,7 +204,9 @@ final class AddressQueue {
         Math.min(
             bytesPerSecond,
             Math.max(capacity, measured ? MIN_DECREASE_FACTOR * bytesPerSecond : 0));
-    minBytesPerSecond = Math.max(minBytesPerSecond, MIN_RATE_FRACTION * target);
+    double deliveredBytesPerSecond = sample.sentBytesPerSecond() * (1 - sample.lossRate());
+    minBytesPerSecond =
+        Math.max(minBytesPerSecond, MIN_RATE_FRACTION * Math.min(target, deliveredBytesPerSecond));
     bytesPerSecond = Math.max(minBytesPerSecond, target);
     measured = true;
   }

@@ -20,6 +20,7 @@ final class BlackHoleDetector {
   private static final long PROBE_INTERVAL_MICROS = 5_000_000;
 
   private final MachineId peer;
+  private final SharedBottlenecks bottlenecks;
   private final DatagramLimits limits;
   private final RttEstimator rtt;
   private int maxDatagramBytes;
@@ -31,9 +32,11 @@ final class BlackHoleDetector {
   private long firstLossMicros;
   private long latestLossMicros = Long.MIN_VALUE;
 
-  BlackHoleDetector(MachineId peer, DatagramLimits limits, RttEstimator rtt, long nowMicros) {
+  BlackHoleDetector(
+      MachineId peer, SharedBottlenecks bottlenecks, RttEstimator rtt, long nowMicros) {
     this.peer = peer;
-    this.limits = limits;
+    this.bottlenecks = bottlenecks;
+    limits = bottlenecks.getDatagramLimits();
     this.rtt = rtt;
     maxDatagramBytes = limits.getMaxDatagramBytes(peer, nowMicros);
   }
@@ -62,7 +65,8 @@ final class BlackHoleDetector {
       roundCount = Math.max(0, roundCount - 1);
     } else if (packet.sentMicros() >= latestLossMicros
         && rtt.getQueueDelayMicros() < MAX_QUEUE_MICROS
-        && !rtt.isCongested()) {
+        && !rtt.isCongested()
+        && !bottlenecks.explainsLoss(packet)) {
       firstLossMicros = roundCount++ == 0 ? nowMicros : firstLossMicros;
       latestLossMicros = nowMicros;
       if (isBlackHole()) {

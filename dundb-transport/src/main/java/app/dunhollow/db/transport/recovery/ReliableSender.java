@@ -75,7 +75,7 @@ public final class ReliableSender {
     segments = new SegmentSender(source, this::countRepairs);
     losses = new LossDetector(rtt);
     repairShare = new RepairBudget.Share(nowMicros);
-    blackHoles = new BlackHoleDetector(peer, bottlenecks.getDatagramLimits(), rtt, nowMicros);
+    blackHoles = new BlackHoleDetector(peer, bottlenecks, rtt, nowMicros);
     congestion = new CongestionController(peer, rtt, bottlenecks, nowMicros);
     pacer = new ConnectionPacer(rtt);
     lastDataMicros = nowMicros;

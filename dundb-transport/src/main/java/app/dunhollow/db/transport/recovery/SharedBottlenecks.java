@@ -15,6 +15,7 @@ public final class SharedBottlenecks {
   private static final double COMMON_UPLINK_BYTES_PER_SECOND = 5e6 / 8;
 
   private static final int MIN_BACKLOGGED_COUNT = 12;
+  private static final long LARGE_DELIVERY_LIFETIME_MICROS = 3_000_000;
 
   private final Map<Object, AddressQueue> queues = new ConcurrentHashMap<>();
 
@@ -95,7 +96,9 @@ public final class SharedBottlenecks {
   /** Counts a transfer to {@code remoteHost} until {@link #removeTransfer}. */
   synchronized AddressQueue.Transfer addTransfer(Object remoteHost) {
     totalCount.incrementAndGet();
-    return queues.computeIfAbsent(remoteHost, AddressQueue::new).addTransfer();
+    return queues
+        .computeIfAbsent(remoteHost, host -> new AddressQueue(host, fastUplink))
+        .addTransfer();
   }
 
   synchronized void removeTransfer(AddressQueue.Transfer transfer) {
@@ -119,7 +122,17 @@ public final class SharedBottlenecks {
         && !packet.path().isReliable()
         && (packet.repair() || packet.segmentCount() > 0)) {
       queue.recordOutcome(packet.sentMicros(), lost, nowMicros);
+      if (!lost && packet.byteCount() > DatagramLimits.SMALL_DATAGRAM_BYTES) {
+        queue.recordLargeDelivery(nowMicros);
+      }
     }
+  }
+
+  /** Returns whether a full link explains the loss of {@code packet}, and its size does not. */
+  boolean explainsLoss(SentPacket packet) {
+    AddressQueue queue = queues.get(packet.path().getChannel().getRemoteHost());
+    return queue != null
+        && queue.carriesLargeDatagrams(packet.sentMicros() - LARGE_DELIVERY_LIFETIME_MICROS);
   }
 
   /** Returns whether each further byte to {@code remoteHost} delays many other transfers. */

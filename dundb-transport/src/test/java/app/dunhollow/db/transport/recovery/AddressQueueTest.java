@@ -10,7 +10,7 @@ class AddressQueueTest {
   @ParameterizedTest
   @ValueSource(longs = {1_000_000, -1_000_000})
   void interleavedBatchesAreCreditedOncePerInterval(long startMicros) {
-    AddressQueue queue = new AddressQueue("school");
+    AddressQueue queue = new AddressQueue("school", true);
     AddressQueue.Transfer first = queue.addTransfer();
     AddressQueue.Transfer second = queue.addTransfer();
     assertThat(first.getSendMicros(startMicros, startMicros)).isEqualTo(startMicros);

@@ -1,8 +1,5 @@
 package app.dunhollow.db.transport.session;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import app.dunhollow.db.transport.virtual.Impairments;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -47,10 +44,12 @@ class DatagramSizeTest extends SessionFixture {
     assertThat(streams).map(stream -> stream.closeReason).containsOnlyNulls();
   }
 
-  /** A queue that counts bytes has room for a small datagram long before it has any for a large one. */
+  /**
+   * A queue that counts bytes has room for a small datagram long before it has any for a large one.
+   */
   @Test
   void lossOfAllLargeDatagramsBehindAQueueIsNoBlackHole() {
-    client.packets.firewall = channel -> !channel.isReliable();
+    client.packets.blocksConnections = true;
     RecordedStream opened = client.open(server);
     waitUntil(() -> opened.receivedBytes == CONTENT.size(), 5_000);
     downlink.setDelayMillis(downlink.getDelayMillis() + 200);

@@ -31,6 +31,10 @@ final class InterceptedNetwork implements PacketNetwork {
   UnaryOperator<MachineId> resolver = UnaryOperator.identity();
 
   boolean usesProxy;
+
+  /** Keeps each dialed connection from opening. */
+  boolean blocksConnections;
+
   PacketListener acceptor;
   private final PacketNetwork network;
 
@@ -82,14 +86,16 @@ final class InterceptedNetwork implements PacketNetwork {
     return new PacketListener() {
       @Override
       public void onConnect(PacketChannel channel) {
-        if (!usesProxy) {
+        if (!usesProxy && !blocksConnections) {
           openingExecutor.execute(() -> listener.onConnect(channel));
         }
       }
 
       @Override
       public void onOpen(PacketChannel channel) {
-        openingExecutor.execute(() -> listener.onOpen(channel));
+        if (!blocksConnections || !channel.isReliable()) {
+          openingExecutor.execute(() -> listener.onOpen(channel));
+        }
       }
 
       @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.transport.virtual.Bottleneck;
+import app.dunhollow.db.transport.virtual.Impairments;
 import app.dunhollow.db.transport.virtual.VirtualLink;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,55 @@ class SharedAddressTest {
 
     assertThat(links.stream().mapToLong(VirtualLink::getByteCount).sum())
         .isLessThan(7L * count * size / 4);
+  }
+
+  /** The first flights exceed the link thirty times, which says nothing about its rate. */
+  @Test
+  void rateFallsToThatOfAVerySlowLink() {
+    SessionFixture fixture = new SessionFixture(1);
+    fixture.server.transport.getUplink().setBytesPerSecond(125_000);
+    fixture.server.transport.getUplink().setQueueMillis(100);
+
+    long sentBytes = downloadFromHost(fixture, 100, 50_000, Impairments.NONE, 60_000);
+
+    assertThat(sentBytes).isLessThan(3 * 100 * 50_000);
+  }
+
+  @Test
+  void randomLossDoesNotThrottleAFewTransfersOfAHost() {
+    downloadFromHost(new SessionFixture(1), 8, 1_370_000, new Impairments(0.22, 1, 0, 0), 5_000);
+  }
+
+  /** Returns the bytes that the host has sent. */
+  private static long downloadFromHost(
+      SessionFixture fixture, int count, int size, Impairments impairments, long timeoutMillis) {
+    fixture.server.network.followPeerModes();
+    fixture.serve(Bytes.wrap(new byte[size]));
+    List<RecordedStream> streams = new ArrayList<>();
+    List<VirtualLink> links = new ArrayList<>();
+    List<TestPeer> peers = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      TestPeer peer = fixture.addPeer();
+      peers.add(peer);
+      peer.transport.setPublicHost("school");
+      // A virtual connection has no congestion control.
+      peer.packets.blocksConnections = true;
+      links.add(fixture.getLink(fixture.server, peer));
+      links.get(index).setImpairments(impairments);
+      links.get(index).getBottleneck().setBytesPerSecond(2_500_000);
+      streams.add(fixture.request(peer));
+      fixture.scheduler.advanceTime(10);
+    }
+    fixture.waitUntil(
+        () -> {
+          // A joiner dials again if its session was not confirmed in time.
+          streams.replaceAll(
+              stream ->
+                  stream.isClosed() ? fixture.request(peers.get(streams.indexOf(stream))) : stream);
+          return streams.stream().allMatch(stream -> stream.receivedBytes == size);
+        },
+        timeoutMillis);
+    return links.stream().mapToLong(VirtualLink::getByteCount).sum();
   }
 
   @Test
