@@ -25,7 +25,7 @@ public final class FleetTimeExchange {
 
   /** Returns whether this host has learned the fleet's time since its first state. */
   public boolean isUpdateOwed() {
-    return stateSent && !timeSent && expiryClock.findFleetMillis() != null;
+    return stateSent && !timeSent && !isPeerHost() && expiryClock.findFleetMillis() != null;
   }
 
   public void addToState(SessionState.Builder state) {
