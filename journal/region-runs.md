@@ -22,8 +22,8 @@ cores under load. Two of the six hosts lost 1 to 2.4 of their cores to steal for
 
 | Run | What happened |
 | --- | --- |
-| 180,000 devices | At 14,000 connections per host, one host's handshakes queued for 2 s. Within 12 s all hosts' did, established sessions timed out, and each host received 25,000 packets a second instead of 14,000. They spent all their CPU on handshakes, and gained no connection before I stopped watching, 70 s later. |
-| 54,000 devices | The same, from the host with the most steal. Here two of the generators were 70% idle, so they do not keep it going. |
+| 180,000 devices | At 14,000 connections per host, one host's handshakes queued for 2 s. Within 12 s all hosts' did, established sessions timed out, and each host received 25,000 packets a second instead of 14,000. The first host then stayed saturated for four minutes. It had 19,000 of its 30,000 connections when it collapsed again, seven minutes later. One generator was saturated too. |
+| 54,000 devices | The same, from the host with the most steal. Here two of the generators were about two thirds idle, so they do not keep it going. |
 
 **Late or lost? Late.** 9,000 devices in 7,000 groups made 1,500 commits, 300 reconnects and 30 joins a second, and five times that for 20 s. Two hosts were limited to
 0.7 cores for 115 s. Two others were cut off from the remaining hosts for 25 s, but not from the devices; in that time a fifth was erased. Later two were cut off from everything for 20 s. One run each:
