@@ -31,8 +31,8 @@ import java.util.function.Consumer;
  * production devices. Thread-safe.
  */
 final class FullDevices implements AutoCloseable {
-  /** A new JVM takes about two CPU seconds from the load devices. */
-  static final int JOIN_INTERVAL_SECONDS = 4;
+  /** A new JVM takes two to six CPU seconds from the load devices. */
+  static final int JOIN_INTERVAL_SECONDS = 10;
 
   private static final int GROUP_COUNT = 5;
   private static final int ROW_COUNT = 1_000;

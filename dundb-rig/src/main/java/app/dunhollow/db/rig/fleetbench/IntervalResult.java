@@ -151,7 +151,7 @@ record IntervalResult(
       lines.add(
           "  the generator lacked descriptors for "
               + devices.omittedConnectionCount()
-              + " TCP connections");
+              + " connections");
     }
     if (!hosts.isEmpty()) {
       lines.add(

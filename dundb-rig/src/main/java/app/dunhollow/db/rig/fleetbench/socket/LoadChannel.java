@@ -44,7 +44,11 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
       transmitEvent(uplink, 0, () -> openConnection(sourceAddress));
     } else {
       flow = sockets.datagrams.openFlow(sourceAddress, server, this::onPacket);
-      sockets.loop.execute(() -> listener.onOpen(this));
+      if (flow == null) {
+        reportMissingDescriptor();
+      } else {
+        sockets.loop.execute(() -> listener.onOpen(this));
+      }
     }
   }
 
@@ -130,9 +134,13 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
     if (ShardLoop.canOpenSocket()) {
       flow = new TcpFlow(sockets.loop, sockets.tcpBuffers, sourceAddress, server, this);
     } else {
-      sockets.counts.omittedConnectionCount++;
-      sockets.loop.execute(() -> onClose("The generator has no descriptor left"));
+      reportMissingDescriptor();
     }
+  }
+
+  private void reportMissingDescriptor() {
+    sockets.counts.omittedConnectionCount++;
+    sockets.loop.execute(() -> onClose("The generator has no descriptor left"));
   }
 
   private void receiveEvent(int byteCount, Runnable event) {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The UDP flows of one loop, on few sockets. A host's packets name no session, so the socket, the
@@ -41,10 +42,15 @@ final class SharedDatagramSockets {
     this.loop = loop;
   }
 
-  /** {@code sourceAddress} is 0 for all flows, or for none. */
-  Flow openFlow(int sourceAddress, Server server, Consumer<byte[]> receiver) {
+  /**
+   * {@code sourceAddress} is 0 for all flows, or for none. Returns null if no descriptor is left.
+   */
+  @Nullable Flow openFlow(int sourceAddress, Server server, Consumer<byte[]> receiver) {
     hasSourceAddresses = sourceAddress != 0;
     FlowKey key = allocateKey(sourceAddress, server);
+    if (key == null) {
+      return null;
+    }
     receivers.put(key, receiver);
     return new Flow() {
       private boolean closed;
@@ -67,11 +73,14 @@ final class SharedDatagramSockets {
     };
   }
 
-  private FlowKey allocateKey(int sourceAddress, Server server) {
+  private @Nullable FlowKey allocateKey(int sourceAddress, Server server) {
     for (int probeCount = 0; ; probeCount++) {
       boolean exhausted =
           descriptors.size() < INITIAL_SOCKET_COUNT
               || probeCount == Math.min(MAX_PROBE_COUNT, descriptors.size());
+      if (exhausted && !ShardLoop.canOpenSocket()) {
+        return null;
+      }
       int descriptor =
           exhausted
               ? openSocket()
