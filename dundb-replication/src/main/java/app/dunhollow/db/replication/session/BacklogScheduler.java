@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.ChainPrefix;
+import app.dunhollow.db.replication.proto.LogOutline;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.RangeOffer;
 import app.dunhollow.db.replication.proto.RangeRequest;
@@ -129,25 +130,46 @@ public final class BacklogScheduler {
    * its own estimate.
    */
   void recordSummary(SyncSession session, LogSummary summary) {
-    if (summary.getTipsCount() == 0 || !state.canSync() || !state.isTrusted(session.getPeer())) {
+    recordSequences(
+        session,
+        summary.getLogEnd().getPosition(),
+        collectSequences(EntryId.fromMessages(summary.getTipsList())),
+        summary.getMeanEntryBytes());
+  }
+
+  void recordOutline(SyncSession session, LogOutline outline) {
+    recordSequences(
+        session,
+        outline.getPosition(),
+        LogOutlines.parseOutline(outline, state.getMembership().getDevices()),
+        outline.getMeanEntryBytes());
+  }
+
+  private void recordSequences(
+      SyncSession session, long position, Map<ChainId, Long> sequences, int entryBytes) {
+    if (sequences.isEmpty() || !state.canSync() || !state.isTrusted(session.getPeer())) {
       return;
     }
-    List<EntryId> tips = EntryId.fromMessages(summary.getTipsList());
-    tips.removeIf(tip -> countMissingEntries(tip.chain(), tip.sequence(), Map.of()) == 0);
-    long entryCount =
-        tips.stream()
-            .mapToLong(tip -> countMissingEntries(tip.chain(), tip.sequence(), Map.of()))
-            .sum();
-    long byteCount = entryCount * summary.getMeanEntryBytes();
+    sequences
+        .entrySet()
+        .removeIf(tip -> countMissingEntries(tip.getKey(), tip.getValue(), Map.of()) == 0);
+    long byteCount = countMissingEntries(sequences, Map.of()) * entryBytes;
     if (byteCount > (session.getExchange().isPulling() ? SMALL_BACKLOG_BYTES / 2 : 0)) {
-      addOffer(session, summary.getLogEnd().getPosition(), tips, summary.getMeanEntryBytes());
+      addOffer(session, position, sequences, entryBytes);
     }
+  }
+
+  private static Map<ChainId, Long> collectSequences(List<EntryId> tips) {
+    Map<ChainId, Long> sequences = new LinkedHashMap<>();
+    tips.forEach(tip -> sequences.merge(tip.chain(), tip.sequence(), Math::max));
+    return sequences;
   }
 
   void handleOffer(SyncSession session, RangeOffer offer) {
     List<EntryId> tips = EntryId.fromMessages(offer.getTipsList());
     session.getSender().recordPeerTips(tips);
-    addOffer(session, offer.getPosition(), tips, offer.getMeanEntryBytes()).offersSnapshot =
+    addOffer(session, offer.getPosition(), collectSequences(tips), offer.getMeanEntryBytes())
+            .offersSnapshot =
         offer.getHasSnapshot();
   }
 
@@ -211,9 +233,9 @@ public final class BacklogScheduler {
   }
 
   private BacklogSource addOffer(
-      SyncSession session, long endPosition, List<EntryId> tips, int entryBytes) {
+      SyncSession session, long endPosition, Map<ChainId, Long> sequences, int entryBytes) {
     BacklogSource source = sources.computeIfAbsent(session, key -> new BacklogSource(key, loop));
-    source.addOffer(endPosition, tips);
+    source.addOffer(endPosition, sequences);
     source.entryBytes = Math.max(1, entryBytes);
     return source;
   }
@@ -228,7 +250,7 @@ public final class BacklogScheduler {
     long newBytes = estimateMissingBytes(source, source.offeredSequences, expected);
     boolean skips = missingBytes - newBytes > MIN_SKIPPED_BYTES;
     if ((skips && (newBytes == 0 || newBytes > MAX_WAITING_BYTES || hasUnconfirmedSource()))
-        || (missingBytes > 0 && (isAwaitingPush(source) || sessions.isSecondary(source.session)))
+        || (missingBytes > 0 && (isAwaitingPush(source) || isPushedOnPrimary(source)))
         || (source.stalled
             && !loop.pollDeadline(source.offerMillis + DialTable.ANSWER_SPREAD_MILLIS))
         || (source.offersSnapshot
@@ -277,6 +299,12 @@ public final class BacklogScheduler {
       }
     }
     return false;
+  }
+
+  /** An author sends a backlog that is all its own unasked, on the session that both ends keep. */
+  private boolean isPushedOnPrimary(BacklogSource source) {
+    return sessions.isSecondary(source.session)
+        && source.offeredSequences.keySet().stream().allMatch(chain -> chain.author().equals(source.session.getPeer()));
   }
 
   /** The peer of a new session may not hear the request, and no stream should wait for that. */
@@ -383,11 +411,15 @@ public final class BacklogScheduler {
 
   private long estimateMissingBytes(
       BacklogSource source, Map<ChainId, Long> sequences, Map<ChainId, Long> expected) {
+    return countMissingEntries(sequences, expected) * source.entryBytes;
+  }
+
+  private long countMissingEntries(Map<ChainId, Long> sequences, Map<ChainId, Long> expected) {
     long entryCount = 0;
     for (Map.Entry<ChainId, Long> tip : sequences.entrySet()) {
       entryCount += countMissingEntries(tip.getKey(), tip.getValue(), expected);
     }
-    return entryCount * source.entryBytes;
+    return entryCount;
   }
 
   /**

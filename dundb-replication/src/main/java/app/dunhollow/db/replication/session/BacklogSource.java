@@ -4,7 +4,6 @@ import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,10 +54,10 @@ final class BacklogSource {
     return offeredPosition > 0;
   }
 
-  void addOffer(long endPosition, Collection<EntryId> tips) {
+  void addOffer(long endPosition, Map<ChainId, Long> sequences) {
     offerMillis = hasOffer() ? offerMillis : loop.getNowMillis();
     offeredPosition = Math.max(offeredPosition, endPosition);
-    tips.forEach(tip -> offeredSequences.merge(tip.chain(), tip.sequence(), Math::max));
+    sequences.forEach((chain, end) -> offeredSequences.merge(chain, end, Math::max));
   }
 
   /** Turns the offer into the request {@code number}, and returns its range. */
@@ -80,8 +79,7 @@ final class BacklogSource {
   /** Turns the requested ranges back into an offer. */
   void revokeRanges() {
     for (Range range : ranges) {
-      addOffer(range.endPosition(), List.of());
-      range.sequences().forEach((chain, end) -> offeredSequences.merge(chain, end, Math::max));
+      addOffer(range.endPosition(), range.sequences());
     }
     ranges.clear();
   }

@@ -120,10 +120,14 @@ public final class StateExchange {
       cursors.recordEqualLog(session.getPeer(), summary.getLogEnd(), /* durable= */ false);
       sendState(summarizer.describeEqualLog(session.getPeer()));
     } else if (!summary.hasFrontierHash()) {
-      sendState(describeSummary(LogSummaries.needsCompleteAnswer(summary, replicaState.getLog())));
+      sendAnswer(describeSummary(LogSummaries.needsCompleteAnswer(summary, replicaState.getLog())));
     } else {
       hashMismatch = true;
-      sendState(session.isActive() ? describeSummary(summarizer.isFrontierSmall()) : null);
+      if (session.isActive()) {
+        sendAnswer(describeSummary(summarizer.isFrontierSmall()));
+      } else {
+        sendState(null);
+      }
       return;
     }
     applySummary(summary);
@@ -135,6 +139,9 @@ public final class StateExchange {
     tipsRequested |= state.getHashMismatch();
     applyLimitsAndTime(state);
     loop.markTopologyChanged();
+    if (state.hasOutline() && replicaState.canSync()) {
+      backlogs.recordOutline(session, state.getOutline());
+    }
     if (state.hasSummary()) {
       receiver.inspectSummary(state.getSummary());
       applySummary(state.getSummary());
@@ -197,16 +204,29 @@ public final class StateExchange {
         complete ? summarizer.describeFrontier(peer) : summarizer.describeChanges(peer));
   }
 
+  private void sendAnswer(LogSummary.Builder summary) {
+    LogSummary built = summary.build();
+    if (built.getSerializedSize() > LogOutlines.MAX_SUMMARY_BYTES
+        && !replicaState.isHost()
+        && sendPolicy.isPeerPulling()) {
+      sendPartialState(
+          SessionState.newBuilder()
+              .setOutline(LogOutlines.createOutline(built, replicaState.getAncestry())));
+    }
+    sendState(summary);
+  }
+
   private void sendState(LogSummary.@Nullable Builder summary) {
+    SessionState.Builder state = SessionState.newBuilder();
+    sendPartialState(summary == null ? state : state.setSummary(summary));
+  }
+
+  private void sendPartialState(SessionState.Builder state) {
     if (session.getChannel().takeStateSkip()) {
       return;
     }
-    SessionState.Builder state =
-        SessionState.newBuilder().setRoute(route).setHashMismatch(hashMismatch);
+    state.setRoute(route).setHashMismatch(hashMismatch);
     hashMismatch = false;
-    if (summary != null) {
-      state.setSummary(summary);
-    }
     pulling = shouldPull();
     state.setPullsBacklog(pulling);
     fleetTime.addToState(state);
