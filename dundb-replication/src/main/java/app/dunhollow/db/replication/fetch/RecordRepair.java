@@ -4,7 +4,9 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.objects.ObjectSet;
+import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -94,6 +96,7 @@ public final class RecordRepair {
   public void sendRequests(Supplier<List<Channel>> listPeers, Consumer<List<ByteString>> recovery) {
     if (setsByKey.keySet().removeIf(this::isObsolete)) {
       state.retryUnapplied();
+      reviewSnapshots();
     }
     LogApplier applier = state.getApplier();
     if (applier != null) {
@@ -127,6 +130,18 @@ public final class RecordRepair {
       }
       requestedPeers = listPeers.get();
       requestedPeers.forEach(this::requestRecords);
+    }
+  }
+
+  /** Snapshots share objects, so a repair of one may have ended without a trace in another. */
+  private void reviewSnapshots() {
+    for (StoredSnapshot snapshot : state.getSnapshots().getAll()) {
+      StoredObjects objects = snapshot.getObjects();
+      if (snapshot.getState().getComplete()) {
+        objects.recheckMissing();
+        objects.listMissing().stream()
+            .forEach(index -> setsByKey.putIfAbsent(objects.getKey(index), objects));
+      }
     }
   }
 

@@ -152,6 +152,11 @@ public final class StoredObjects implements ObjectSet {
     return listMissing().isEmpty();
   }
 
+  /** Looks for the missing objects again, which another set may have stored. */
+  public void recheckMissing() {
+    unchecked.or(missing);
+  }
+
   /** Ends every transfer of this set, whose records the caller deletes or keeps for other sets. */
   public void markDeleted() {
     deleted = true;
