@@ -35,6 +35,9 @@ public final class DeletedValueFilter {
   private List<ByteString> invalidSnapshotIds = List.of();
   private boolean metByPeerTables;
 
+  /** Whether the peer has sent its whole frontier, or has been asked for it. */
+  private boolean frontierRequested;
+
   /** {@code peerSequences} visits what the peer is known to hold. */
   DeletedValueFilter(
       ReplicaState state,
@@ -62,6 +65,7 @@ public final class DeletedValueFilter {
     invalidSnapshotIds = summary.getInvalidSnapshotIdsList();
     state.getSnapshots().markSuspected(invalidSnapshotIds);
     metByPeerTables = summary.getRequiredSnapshotInTables();
+    frontierRequested |= summary.getComplete();
   }
 
   /** Returns whether {@code item} can contain values that the peer must not receive. */
@@ -109,6 +113,16 @@ public final class DeletedValueFilter {
     }
     snapshotDemand.requestSubstitute();
     return true;
+  }
+
+  /**
+   * Returns true once if only the peer's changes are known. Its whole frontier may show that it
+   * needs no substitute.
+   */
+  boolean pollFrontierRequest() {
+    boolean due = !frontierRequested;
+    frontierRequested = true;
+    return due;
   }
 
   private boolean isMetByPeer(InvitationRecord invitation) {

@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.proto.Batch;
+import app.dunhollow.db.replication.proto.FrontierRequest;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.RangeRequest;
@@ -545,6 +546,9 @@ public final class LogSender {
       offers.offerLogSnapshot(substitute);
       staging = false;
       position = peerCoverage.extendPrefix(position, log.getEnd());
+    } else if (deletedValues.pollFrontierRequest()) {
+      channel.sendMessage(
+          SyncMessage.newBuilder().setFrontierRequest(FrontierRequest.getDefaultInstance()));
     }
     return substitute != null;
   }
