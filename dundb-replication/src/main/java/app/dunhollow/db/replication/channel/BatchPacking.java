@@ -8,11 +8,13 @@ import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.SignedEntry;
 import com.google.protobuf.ByteString;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Packs the batches of one stream that carry a long series of control records, and unpacks the
- * peer's. Each direction keeps its history until the end of the sender's log.
+ * peer's. Each direction keeps its history until the end of the sender's log. Between devices,
+ * other batches use {@link CommitSlots}.
  */
 final class BatchPacking {
   /** Fewer control records, such as those of one classroom, are not worth a host's CPU. */
@@ -21,11 +23,15 @@ final class BatchPacking {
   private static final int MIN_FIRST_BATCH_BYTES = 16 * 1024;
 
   private final GroupId groupId;
+  private final CommitSlots sentSlots;
+  private final CommitSlots receivedSlots;
   private @Nullable EntryPacker packer;
   private @Nullable EntryUnpacker unpacker;
 
   BatchPacking(GroupId groupId) {
     this.groupId = groupId;
+    sentSlots = new CommitSlots(groupId);
+    receivedSlots = new CommitSlots(groupId);
   }
 
   /** Frees the history, which a host must not hold during each joiner's download of a snapshot. */
@@ -49,6 +55,21 @@ final class BatchPacking {
     }
     packer = batch.getMore() ? packer : null;
     return result;
+  }
+
+  /** For a {@code batch} between two devices. */
+  Batch shortenCommits(Batch batch) {
+    return replaceEntries(batch, sentSlots::shortenEntry);
+  }
+
+  Batch restoreCommits(Batch batch) {
+    return replaceEntries(batch, receivedSlots::restoreEntry);
+  }
+
+  private static Batch replaceEntries(Batch batch, UnaryOperator<ByteString> replace) {
+    Batch.Builder result = batch.toBuilder().clearEntries();
+    batch.getEntriesList().forEach(entry -> result.addEntries(replace.apply(entry)));
+    return result.build();
   }
 
   Batch unpackBatch(Batch batch) {

@@ -10,6 +10,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.SyncMessage;
@@ -445,14 +446,23 @@ public final class Channel implements StreamListener {
       message.setBatch(
           getPacking().packBatch(message.getBatch(), getState().getLog().getControlBytes()));
     }
+    if (message.getBatch().getEntriesCount() > 0
+        && hasFeature(Feature.PACKED_ENTRIES)
+        && !getState().isHost()
+        && getState().getMembership().getRole(getPeer()) != null) {
+      message.setBatch(
+          getPacking().shortenCommits(message.getBatch()).toBuilder().setUsesSlots(true));
+    }
   }
 
   private SyncMessage unpackEntries(SyncMessage message) {
-    if (!message.hasBatch() || (packing == null && !message.getBatch().hasPacked())) {
+    Batch batch = message.getBatch();
+    if (!message.hasBatch() || (packing == null && !batch.hasPacked() && !batch.getUsesSlots())) {
       return message;
     }
     RefusedInputException.checkInput(featuresAnnounced, "Packed entries precede the handshake");
-    return message.toBuilder().setBatch(getPacking().unpackBatch(message.getBatch())).build();
+    Batch restored = batch.getUsesSlots() ? getPacking().restoreCommits(batch) : batch;
+    return message.toBuilder().setBatch(getPacking().unpackBatch(restored)).build();
   }
 
   private BatchPacking getPacking() {

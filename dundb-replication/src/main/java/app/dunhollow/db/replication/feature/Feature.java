@@ -11,7 +11,7 @@ public enum Feature {
   /** The machine lets its groups rise to feature level 2. An app or operator can withhold it. */
   ALLOWS_LEVEL_2(1),
 
-  /** The machine reads {@code Batch.packed}. */
+  /** The machine reads {@code Batch.packed} and {@code Batch.uses_slots}. */
   PACKED_ENTRIES(2),
 
   /**

@@ -304,7 +304,8 @@ public final class BacklogScheduler {
   /** An author sends a backlog that is all its own unasked, on the session that both ends keep. */
   private boolean isPushedOnPrimary(BacklogSource source) {
     return sessions.isSecondary(source.session)
-        && source.offeredSequences.keySet().stream().allMatch(chain -> chain.author().equals(source.session.getPeer()));
+        && source.offeredSequences.keySet().stream()
+            .allMatch(chain -> chain.author().equals(source.session.getPeer()));
   }
 
   /** The peer of a new session may not hear the request, and no stream should wait for that. */

@@ -16,8 +16,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Passes each message that a machine receives after a stream's opening to {@code observer}. */
-record ObservedNetwork(PeerNetwork network, Consumer<ByteString> observer) implements PeerNetwork {
+/**
+ * Passes the messages that a machine receives after a stream's opening to an observer of that
+ * stream.
+ */
+record ObservedNetwork(PeerNetwork network, Supplier<Consumer<ByteString>> createObserver)
+    implements PeerNetwork {
   @Override
   public void acceptStreams(StreamAcceptor acceptor) {
     network.acceptStreams(
@@ -61,6 +65,7 @@ record ObservedNetwork(PeerNetwork network, Consumer<ByteString> observer) imple
   }
 
   private StreamListener observeMessages(StreamListener listener) {
+    Consumer<ByteString> observer = createObserver.get();
     return new StreamListener() {
       @Override
       public void onConnected() {

@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaListener;
+import app.dunhollow.db.replication.channel.CommitSlots;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.log.RefusedInputException;
@@ -54,7 +55,13 @@ final class VirtualMachine {
     PlaintextHandshaker handshaker =
         new PlaintextHandshaker(identity.getId(), environment.random());
     sessions = transport.startProcess(new CountingHandshaker(handshaker, ledger), environment);
-    ObservedNetwork network = new ObservedNetwork(sessions, this::countMessage);
+    ObservedNetwork network =
+        new ObservedNetwork(
+            sessions,
+            () -> {
+              CommitSlots slots = new CommitSlots(groupId);
+              return message -> countMessage(message, slots);
+            });
     Machine machine = new Machine(identity, environment, network);
     ReplicaListener listener = new ReplicaListener() {};
     if (hostPolicy == null) {
@@ -93,15 +100,16 @@ final class VirtualMachine {
     getReplica().flush();
   }
 
-  private void countMessage(ByteString bytes) {
+  private void countMessage(ByteString bytes, CommitSlots slots) {
     SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
     long entryBytes = 0;
-    for (ByteString entry : message.getBatch().getEntriesList()) {
+    for (ByteString received : message.getBatch().getEntriesList()) {
+      ByteString entry = slots.restoreEntry(received);
       int index = getEntryIndex.applyAsInt(entry);
       boolean duplicate = receivedEntries.get(index) || isOwnEntry(entry);
-      ledger.addMessageBytes(duplicate ? Purpose.DUPLICATE : Purpose.USEFUL, entry.size());
+      ledger.addMessageBytes(duplicate ? Purpose.DUPLICATE : Purpose.USEFUL, received.size());
       receivedEntries.set(index);
-      entryBytes += entry.size();
+      entryBytes += received.size();
     }
     long frontierBytes =
         message.getState().getSerializedSize()

@@ -11,6 +11,7 @@ import app.dunhollow.db.core.net.RelayDirectory;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.replication.channel.CommitSlots;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.log.Entry;
@@ -20,7 +21,9 @@ import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +38,10 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
           }
           String prefix = formatPrefix(opening, " <a- ", stream.getPeer());
           recordMessage(
-              prefix + " opening", stream.getPeer(), OpeningMessage.parse(opening).message());
+              prefix + " opening",
+              stream.getPeer(),
+              OpeningMessage.parse(opening).message(),
+              new HashMap<>());
           return traceListener(prefix, stream.getPeer(), acceptor.acceptStream(stream, opening));
         });
   }
@@ -84,6 +90,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
 
   private StreamListener traceListener(String prefix, MachineId peer, StreamListener listener) {
     return new StreamListener() {
+      private final Map<SimulatedGroup, CommitSlots> slots = new HashMap<>();
       private boolean hasReceived;
 
       @Override
@@ -107,7 +114,7 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
       @Override
       public void onMessage(ByteString message) {
         hasReceived = true;
-        recordMessage(prefix, peer, message);
+        recordMessage(prefix, peer, message, slots);
         listener.onMessage(message);
       }
 
@@ -144,22 +151,23 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
     return machine + group.nameSuffix + arrow + formatId(peer.bytes());
   }
 
-  private void recordMessage(String prefix, MachineId sender, ByteString message) {
+  private void recordMessage(
+      String prefix, MachineId sender, ByteString message, Map<SimulatedGroup, CommitSlots> slots) {
     machine.recordSyncMessage(sender, message.size());
     if (machine.world.trace.isPrinting()) {
-      printLine(prefix, describeMessage(message) + " bytes=" + message.size());
+      printLine(prefix, describeMessage(message, slots) + " bytes=" + message.size());
     }
   }
 
-  private String describeMessage(ByteString bytes) {
+  private String describeMessage(ByteString bytes, Map<SimulatedGroup, CommitSlots> slots) {
     SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
     return message.getKindCase()
         + switch (message.getKindCase()) {
           case STATE -> describeState(message.getState());
           case BATCH ->
-              describeWrites(message.getBatch().getEntriesList())
+              describeWrites(message.getBatch().getEntriesList(), slots)
                   + describeBatch(message.getBatch());
-          case COMMIT_OFFER -> describeWrites(List.of(message.getCommitOffer().getEntry()));
+          case COMMIT_OFFER -> describeWrites(List.of(message.getCommitOffer().getEntry()), slots);
           case RANGE_OFFER -> formatCount("position", message.getRangeOffer().getPosition());
           case RANGE_REQUEST ->
               formatCount("position", message.getRangeRequest().getPosition())
@@ -185,10 +193,14 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatCount("unproved", state.getSummary().getUnprovedCount());
   }
 
-  private String describeWrites(List<ByteString> entries) {
+  private String describeWrites(List<ByteString> entries, Map<SimulatedGroup, CommitSlots> slots) {
     List<Integer> numbers = new ArrayList<>();
     for (SimulatedGroup group : machine.world.groups) {
-      for (ByteString entry : entries) {
+      for (ByteString received : entries) {
+        ByteString entry =
+            slots
+                .computeIfAbsent(group, key -> new CommitSlots(key.getId()))
+                .restoreEntry(received);
         group
             .ledger
             .findWrite(Entry.parse(group.getId(), entry).getId().hash())

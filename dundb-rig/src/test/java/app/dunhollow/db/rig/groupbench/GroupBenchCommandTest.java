@@ -16,8 +16,9 @@ class GroupBenchCommandTest {
     Measurement load = report.measurements().get(0);
     assertThat(report.failures()).isEmpty();
     assertThat(load.seconds().p50()).isBetween(0.9, 1.0);
+    // A commit travels without its author, key id and parent.
     assertThat(load.bytesByPurpose().get("useful"))
-        .isBetween(load.minimumBytes() * 99 / 100, load.minimumBytes() * 101 / 100);
+        .isBetween(load.minimumBytes() * 80 / 100, load.minimumBytes() * 82 / 100);
     assertThat(load.bytesByPurpose().values()).allMatch(byteCount -> byteCount >= 0);
   }
 
