@@ -11,6 +11,9 @@ import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.LogSummary;
+import app.dunhollow.db.replication.session.EntryBatches;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,27 +78,37 @@ final class HeadLogSender {
   }
 
   /**
-   * Adds all that the device lacks to {@code batch}, unless that exceeds about {@code maxBytes}.
+   * Returns batches with all that the device lacks, of which the last has no position yet and may
+   * be empty. Returns null if that exceeds about {@code maxBytes}, or if an item needs the engine.
    */
-  boolean tryAddEntries(Batch.Builder batch, GroupHead head, int maxBytes) {
+  @Nullable List<Batch.Builder> readBatches(GroupHead head, int maxBytes) {
     EntryLog log = head.log();
+    List<Batch.Builder> batches = new ArrayList<>(1);
+    Batch.Builder batch = Batch.newBuilder();
+    int batchBytes = 0;
     long position =
         coverage == null
             ? sentPrefix.getPosition()
             : coverage.extendPrefix(sentPrefix.getPosition(), log.getEnd());
-    if (position == log.getEnd()) {
-      return true;
-    }
-    for (LogItem item : log.readItems(position + 1, maxBytes)) {
+    for (LogItem item :
+        position == log.getEnd() ? List.<LogItem>of() : log.readItems(position + 1, maxBytes)) {
       if (coverage == null || !coverage.containsItem(item)) {
         if (!head.isSendable(item)) {
-          return false;
+          return null;
         }
-        batch.addEntries(((EntryItem) item).getEntry());
+        if (batchBytes >= EntryBatches.MAX_BYTES) {
+          batches.add(batch.setPosition(log.getPrefix(position)).setMore(true));
+          batch = Batch.newBuilder();
+          batchBytes = 0;
+        }
+        ByteString entry = ((EntryItem) item).getEntry();
+        batch.addEntries(entry);
+        batchBytes += entry.size();
       }
       position++;
     }
-    return position == log.getEnd();
+    batches.add(batch);
+    return position == log.getEnd() ? batches : null;
   }
 
   /** Records that the device has been sent all of {@code log}. Returns whether that is more. */

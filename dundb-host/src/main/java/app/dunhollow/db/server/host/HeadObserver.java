@@ -2,11 +2,11 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.proto.Batch;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import com.google.protobuf.ByteString;
 import java.util.List;
 
 /**
@@ -29,7 +29,7 @@ public interface HeadObserver {
       CursorRecord cursor,
       SyncMessage opening,
       SessionState state,
-      List<ByteString> entries) {}
+      List<Batch.Builder> batches) {}
 
   /**
    * The host has admitted {@code device}, and will send {@code answer} after its next commit. The

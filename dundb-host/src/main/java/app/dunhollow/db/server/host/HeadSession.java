@@ -33,14 +33,11 @@ import org.jspecify.annotations.Nullable;
  * executor.
  */
 final class HeadSession {
-  /** A larger backlog needs the engine's flow control. */
-  private static final int MAX_BATCH_BYTES = 32 * 1024;
+  /** A larger backlog needs the engine's flow control, or may be larger than a snapshot. */
+  private static final int MAX_BACKLOG_BYTES = 128 * 1024;
 
   /** The engine pushes this much without credit to a device that asks for offers. */
   private static final int MAX_UNREQUESTED_BYTES = 8 * 1024;
-
-  /** Covers the entries that the {@code FanOutPacer} holds back while a classroom joins. */
-  private static final int MAX_FAN_OUT_BYTES = 128 * 1024;
 
   private static final int MAX_AWAITED_BATCH_COUNT = 1_024;
 
@@ -269,17 +266,18 @@ final class HeadSession {
     if (request != null) {
       return head != null && tryAnswer(request, head, policy, observer);
     }
-    Batch.Builder batch = Batch.newBuilder();
+    List<Batch.Builder> batches = List.of(Batch.newBuilder());
     if (head != null && route.getActive()) {
-      if (!tryAddEntries(sender, batch, head, MAX_FAN_OUT_BYTES)) {
+      batches = readBatches(sender, head, MAX_BACKLOG_BYTES);
+      if (batches == null) {
         return false;
       }
       positionOwed |= sender.markSent(head.log());
     }
     if (batchOwed
-        || batch.getEntriesCount() > 0
+        || batches.get(0).getEntriesCount() > 0
         || (route.getActive() && exchanges.isReplyOwed())) {
-      sendBatch(batch);
+      sendBatches(batches);
     }
     return true;
   }
@@ -287,7 +285,7 @@ final class HeadSession {
   /** Sends the positions that have waited for another batch. The log must be durable. */
   void sendPositions() {
     if (positionOwed && opening == null) {
-      sendBatch(Batch.newBuilder());
+      sendBatches(List.of(Batch.newBuilder()));
     }
   }
 
@@ -387,19 +385,18 @@ final class HeadSession {
     SessionState requested = request.getState();
     LogSummary summary = requested.getSummary();
     HeadLogSender newSender = HeadLogSender.forSummary(summary, head.log());
-    Batch.Builder batch = Batch.newBuilder();
     boolean active = requested.getRoute().getActive();
-    int maxBytes = requested.getPullsBacklog() ? MAX_UNREQUESTED_BYTES : MAX_BATCH_BYTES;
-    if (newSender == null
-        || (active
-            && !(newSender.tryApplyTips(summary, head.log())
-                && tryAddEntries(newSender, batch, head, maxBytes)))) {
+    if (newSender == null || (active && !newSender.tryApplyTips(summary, head.log()))) {
+      return false;
+    }
+    int maxBytes = requested.getPullsBacklog() ? MAX_UNREQUESTED_BYTES : MAX_BACKLOG_BYTES;
+    List<Batch.Builder> batches = active ? readBatches(newSender, head, maxBytes) : List.of();
+    if (batches == null) {
       return false;
     }
     CursorRecord previousCursor = cursor;
     SessionState state = describeLog(summary, head, policy);
-    observer.onAnswer(
-        head.groupId(), getPeer(), previousCursor, request, state, batch.getEntriesList());
+    observer.onAnswer(head.groupId(), getPeer(), previousCursor, request, state, batches);
     sender = newSender;
     opening = null;
     recordState(requested);
@@ -407,15 +404,19 @@ final class HeadSession {
     sendMessage(SyncMessage.newBuilder().setState(state).setFeatures(machine.features().bits()));
     if (active) {
       sender.markSent(head.log());
-      sendBatch(batch);
+      sendBatches(batches);
     }
     return true;
   }
 
-  private boolean tryAddEntries(
-      HeadLogSender source, Batch.Builder batch, GroupHead head, int maxBytes) {
-    return source.tryAddEntries(batch, head, maxBytes)
-        && (batch.getEntriesCount() == 0 || stream.getStream().isWritable());
+  private @Nullable List<Batch.Builder> readBatches(
+      HeadLogSender source, GroupHead head, int maxBytes) {
+    List<Batch.Builder> batches = source.readBatches(head, maxBytes);
+    return batches == null
+            || batches.get(0).getEntriesCount() == 0
+            || stream.getStream().isWritable()
+        ? batches
+        : null;
   }
 
   private void recordState(SessionState state) {
@@ -465,15 +466,15 @@ final class HeadSession {
     return state;
   }
 
-  private void sendBatch(Batch.Builder batch) {
+  /** Gives the last of {@code batches} the position up to which the log has been sent. */
+  private void sendBatches(List<Batch.Builder> batches) {
     long storedPosition = lastBatch == null ? 0 : lastBatch.getPosition().getPosition();
-    batch
-        .setPosition(sender.getSentPrefix())
-        .setMore(!route.getActive())
-        .setStoredPosition(storedPosition)
-        .setReplicatedPosition(replicatedPosition);
-    exchanges.addReply(batch);
-    sendMessage(SyncMessage.newBuilder().setBatch(batch));
+    batches.get(batches.size() - 1).setPosition(sender.getSentPrefix()).setMore(!route.getActive());
+    for (Batch.Builder batch : batches) {
+      batch.setStoredPosition(storedPosition).setReplicatedPosition(replicatedPosition);
+      exchanges.addReply(batch);
+      sendMessage(SyncMessage.newBuilder().setBatch(batch));
+    }
     confirmedPosition = Math.max(confirmedPosition, storedPosition);
     batchOwed = false;
     positionOwed = false;

@@ -116,6 +116,22 @@ class HeadReplicaTest {
   }
 
   @Test
+  void reconnectWithABacklogOfSeveralBatchesLoadsNoEngine() {
+    member.stop();
+    for (int index = 0; index < 10; index++) {
+      founder.writeText(index + "x".repeat(10_000));
+    }
+    fleet.scheduler.advanceTime(80_000);
+    double loadCount = countEngineLoads();
+
+    member.start();
+    fleet.waitUntil(() -> member.replica.getStatus().caughtUp());
+
+    assertThat(member.texts).isEqualTo(founder.texts);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
   void classroomLoadsNoEngineAndEveryMemberGetsEachFirstWrite() {
     double loadCount = countEngineLoads();
     List<VirtualDevice> joiners = new ArrayList<>();

@@ -83,7 +83,9 @@ final class HeadCheck implements HeadObserver {
       CursorRecord cursor,
       SyncMessage opening,
       SessionState state,
-      List<ByteString> entries) {
+      List<Batch.Builder> batches) {
+    List<ByteString> entries =
+        batches.stream().flatMap(batch -> batch.getEntriesList().stream()).toList();
     host.world.trace.countState(RareState.ANSWER_FROM_HEAD_RECORD);
     host.world.trace.countStateIf(
         !opening.getState().getSummary().hasCursor(), RareState.HEAD_RECORD_ANSWER_WITHOUT_CURSOR);
