@@ -102,6 +102,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [A host's CPU time over UDP](host-cpu.md)
 - [A host's threads, and its group commit](host-threads.md)
 - [The head record](host-head-record.md)
+- [Joins, failovers and restarts without the engine](host-head-join.md)
 - [One replication stream per pair of hosts](host-replication-stream.md)
 - [What each step saved a host, and what is left](host-join-cost.md)
 - [Host storage engine: RocksDB, not SQLite shards](host-storage-engine.md)

@@ -15,8 +15,8 @@ A host can be rolled back to commit 42a1f311, which appends to the log and knows
 | It names a prefix of the log, with its running hash, that only commits follow | The first version. The test needs one more read. |
 | **It names the size of all control records** | Membership is a function of the control records, and a log never loses one. The branch records hold that sum, and one scan reads them together with the head record. |
 
-So the record is a cache that the engine writes, without an fsync, when it is unloaded. It is also void under another host list, snapshot weight or set of features, and any commit of the engine that is more than
-an append deletes it. A refilled group has none until its first use.
+So the record is a cache that the engine writes, without an fsync, when it is unloaded. It is also void under other owners, snapshot weight or set of features, and any commit of the engine that is more than
+an append deletes it.
 
 ## Sessions without the engine
 
@@ -34,16 +34,11 @@ The simulator found these faults, none of which a directed test had shown:
 
 The head differs from the engine in two ways, to save packets. It confirms a commit once, when a majority has it, instead of twice. And it does not confirm a position that the device's summary shows as confirmed.
 
-## Admissions on the other two owners
+## Admissions
 
-They check the first host's signature and the joiner's proof against the open invitations in the record, and add the device to its writers. Whether that device is a present member can depend on
-concurrent removals, so such a record serves only hosts; a device that connects loads the engine, which resolves it. Groups with proposals, deletions or unlinked records are excluded, since
-there an admission can oblige a host to write a record.
+At first only the other two owners stored an admission by the record, and left it to the engine whether its device was a present member. [host-head-join.md](host-head-join.md) replaces that.
 
 ## Open
 
-- A passive session is opened by the engine, and any message on it loads the engine. So the loss of a zone loads each connected group once on its second owner.
-- While a restarted owner has not compared its digests, its groups use the engine and sessions on the other two, although they ran without it while it was down.
 - One session that is not ordinary keeps the engine for the whole group, as does a digest announcement for 60 s.
-- A change of the host list voids every record.
 - The simulator uses the head in about 40% of its seeds, for about 400 answers in 700 seeds. A workload with more reconnects of idle groups would test it harder.

@@ -36,4 +36,3 @@ answers its polls has confirmed the log, for at most 10 s after the last device 
 - Snapshots, new groups and the votes on limited invitations still open sessions.
 - Devices that write to two hosts at the same moment make both appends fail, and the group uses sessions for a second.
 - A slow owner that still answers its polls turns each append into sessions after 2 s, which adds load to it. Leaving it out instead needs a rule for when it compares digests again.
-- The third copy could wait some 25 ms for a fuller batch. Not built.

@@ -33,7 +33,7 @@ figure from a light load overstates what a full host needs.
 - **A group suspends its executor during its commit**, and holds no thread. Its events queue meanwhile, exactly as behind the blocked worker, so no rule of the engine changed. The watchdog counts the
   commit as a pending task, so a hung disk is still reported as `blocked`.
 - **One writer** stores all groups in one `WriteBatch`, and starts a batch at most every 4 ms. The first version had 2 ms. A batch costs about 130 µs however small it is, so 2 ms cost each host 6% of a core at any
-  load above 500 commits a second. The price of 4 ms is up to 2 ms more per join, and 4 per replicated commit, on a busy host only.
+  load above 500 commits a second. The price of 4 ms is up to 2 ms more per join, and 4 per replicated commit, on a busy host only. [The interval now depends on who waits](host-head-join.md#what-each-change-saves).
 - **One shared queue.** The most recently idle worker wakes first. Above 2,000 tasks a second one worker polls every millisecond, and the others wake only for a backlog or behind a blocked task.
 - Timers of 0.5 s or more expire at multiples of 20 ms, and the groups' watchdogs at multiples of 50 ms.
 - A worker encrypts and sends its own replies. That moved 64 µs per commit from the network threads to the workers; the gain was within the noise.
