@@ -79,10 +79,11 @@ public record Relation(
   public String toChildCondition(IntFunction<String> toValueSql) {
     List<String> conditions = new ArrayList<>();
     for (int index = 0; index < foreignKey.columns().size(); index++) {
-      // The range selects only text, so that an index on an untyped column stays usable.
+      // The plus removes the parent's affinity, and the range selects only text, so that an index
+      // on an untyped column stays usable.
       String format =
           mayReferenceIntegerByText(index)
-              ? "(%1$s = %2$s COLLATE %3$s OR (unlikely(%1$s >= '') AND typeof(%2$s) = 'integer' AND %1$s = CAST(%2$s AS INTEGER)))"
+              ? "(%1$s = +%2$s COLLATE %3$s OR (unlikely(%1$s >= '') AND typeof(%2$s) IN ('integer', 'real') AND %1$s = CAST(%2$s AS NUMERIC)))"
               : "%1$s = %2$s COLLATE %3$s";
       conditions.add(
           String.format(
