@@ -40,6 +40,7 @@ public final class MigrationBacklog {
   /**
    * A row that a migration's DELETE has changed, and that may have to be restored.
    *
+   * @param key empty for all rows of the table that have no edit which the DELETE lacked
    * @param increments those that the merges of the row have held or discarded
    */
   public record DeletedRow(ByteString tableId, ByteString key, @Nullable Cell increments) {}
@@ -206,6 +207,7 @@ public final class MigrationBacklog {
     private final Map<String, RowRule> rules = new LinkedHashMap<>();
 
     private @Nullable Boolean awaitsScan;
+    private boolean hasTableEntry;
 
     private TableObserver(NamedMigrations migrations, CatalogTable table) {
       this.migrations = migrations;
@@ -257,8 +259,22 @@ public final class MigrationBacklog {
                       .anyMatch(total -> after.base().anchor().isAfter(total.anchor())))))) {
         return;
       }
-      String name = DELETE_PREFIX + Bytes.encodeText(table.getId().concat(key));
       increments = Increments.mergeCells(increments, before.cells().get(Increments.COLUMN_ID));
+      RetainedRow retained = RetainedRow.find(after);
+      if (retained != null
+          && (increments != null
+              || after.isVisible()
+              || after.cells().values().stream().anyMatch(retained::isUnseen))) {
+        addDeletedRow(key, increments);
+      } else if (!hasTableEntry) {
+        // Only the restore of a parent can revert this change, so a large DELETE needs one entry.
+        hasTableEntry = true;
+        addDeletedRow(ByteString.EMPTY, null);
+      }
+    }
+
+    private void addDeletedRow(ByteString key, @Nullable Cell increments) {
+      String name = DELETE_PREFIX + Bytes.encodeText(table.getId().concat(key));
       if (store.readProperty(name) instanceof ByteString stored) {
         increments =
             Increments.mergeCells(

@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * foreign key actions of those deletes. It reads only replicated states, so all writers agree.
  */
 final class DeleteReverter {
+  /** Exists once this device has seen a restored row, whose children can arrive later. */
+  private static final String RESTORED_PROPERTY = "has restored rows";
+
   private final TableStore store;
   private final Merger merger;
   private final Function<RowRule, RuleEvaluator> getEvaluator;
@@ -71,7 +74,12 @@ final class DeleteReverter {
 
   void restoreRows(List<MigrationBacklog.DeletedRow> rows) {
     Set<ByteString> retainingTableIds = new LinkedHashSet<>();
+    Set<ByteString> changedTableIds = new LinkedHashSet<>();
     for (MigrationBacklog.DeletedRow row : rows) {
+      if (row.key().isEmpty()) {
+        changedTableIds.add(row.tableId());
+        continue;
+      }
       RowState state = store.getRows(row.tableId()).readState(row.key());
       RetainedRow retained = RetainedRow.find(state);
       if (retained != null) {
@@ -80,7 +88,13 @@ final class DeleteReverter {
       }
       restoreRow(row.tableId(), row.key());
     }
+    retainingTableIds.addAll(changedTableIds);
     retainingTableIds.forEach(new DropRetention(store)::retainRows);
+    if (store.readProperty(RESTORED_PROPERTY) != null) {
+      changedTableIds.forEach(this::restoreChildren);
+    } else if (!parentIds.isEmpty()) {
+      store.writeProperty(RESTORED_PROPERTY, 1L);
+    }
     // A child follows its parent, so each pass restores at least one more level.
     while (!parentIds.isEmpty()) {
       Set<ByteString> childIds = new LinkedHashSet<>();
