@@ -43,7 +43,9 @@ a renamed table and a rebuild had the same effect. Only the last option was buil
 | **A writer's first commit to a table repeats the table's schema changes, under their original authors** | Chosen. The catalog is a set, so only the log grows: by one definition per author, table and change. |
 
 An author's commits are accepted as a prefix, so one repetition covers all later ones. A refused drop is not repeated,
-and has no effect. An UPDATE of a row whose INSERT is refused shows nothing, as the specification's fold of the accepted commits says.
+and has no effect. An UPDATE of a row whose INSERT is refused would show nothing. Tips do not help a reader that has the INSERT only in its author's snapshot, which nobody can verify.
+So at level 2 a device's first update of such a row repeats the row's state (`RemovedAuthorTest`). That costs the row's size once per row and device, and only in a group
+with a reader and without a reachable host. Merging it only where the row is missing was rejected: two receivers that hold different prefixes of the author's commits would diverge.
 
 ## A reader that holds a refused commit
 

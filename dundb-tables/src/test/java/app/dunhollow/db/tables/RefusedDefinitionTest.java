@@ -89,4 +89,21 @@ class RefusedDefinitionTest extends TwoDeviceFixture {
     assertThat(receiver.query("SELECT count(*) FROM items")).isEqualTo("[[0]]");
     assertThat(listConflicts(receiver)).singleElement().asString().startsWith("INVALID_COMMIT");
   }
+
+  @Test
+  void repeatedRowChangesNothingWhereItsInsertHasArrived() {
+    executeSynced(
+        "CREATE TABLE r (id INTEGER PRIMARY KEY, a, b); INSERT INTO r VALUES (1, 1, 1), (2, 1, 1)");
+    first.execute("UPDATE r SET b = 5 WHERE id = 1", "DELETE FROM r WHERE id = 2");
+    second.runTransaction(
+        transaction -> {
+          transaction.setRepeatedAuthors(author -> true);
+          transaction.execute(second.database.parseStatement("UPDATE r SET a = 2"), List.of());
+        });
+
+    assertThat(second.decodeLastCommit().rows()).allMatch(row -> row.repeatedState() != null);
+    assertSyncedRows("SELECT * FROM r", "[[1, 2, 5]]");
+    assertThat(listConflicts(first)).isEmpty();
+    assertThat(listConflicts(second)).containsExactly("DELETED [2]");
+  }
 }

@@ -58,6 +58,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     this.releaseExecutor = releaseExecutor;
     try {
       transaction = database.beginTransaction();
+      transaction.setRepeatedAuthors(replica::needsRowRepetition);
     } catch (StorageException e) {
       throw replica.discardUnflushed(e);
     }

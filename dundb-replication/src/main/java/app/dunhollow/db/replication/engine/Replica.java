@@ -30,6 +30,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.state.Gate;
+import app.dunhollow.db.replication.state.HeldTips;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.List;
@@ -284,6 +285,11 @@ public final class Replica {
     createPermissions().checkCommit(false);
     loop.loadEngine().loop.recordLocalWrite();
     return loop.loadEngine().getState().getUnsignedCommits().stageCommit(payload);
+  }
+
+  /** See {@link HeldTips#needsRowRepetition}. */
+  public boolean needsRowRepetition(MachineId author) {
+    return loop.loadEngine().getState().getHeldTips().needsRowRepetition(author);
   }
 
   /** Call before a commit that updates rows which {@code authors} have inserted. */

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.state;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
@@ -38,6 +39,18 @@ public final class HeldTips {
   /** Omits the prefix of the log that {@code getHostedPosition} reports as stored by a host. */
   public void setHostedPositionSupplier(LongSupplier getHostedPosition) {
     this.getHostedPosition = getHostedPosition;
+  }
+
+  /**
+   * Returns whether an update must repeat its row, which {@code author} has inserted. A reader may
+   * hold that insert only in the author's snapshot, which no tips can prove after a removal.
+   */
+  public boolean needsRowRepetition(MachineId author) {
+    return state.getMembership().getFeatureLevel() >= 2
+        && hasReader()
+        && !state.getMachine().hasKey(author)
+        && state.getAncestry().getLastPosition(new ChainId(author, false))
+            > getHostedPosition.getAsLong();
   }
 
   /** Makes the next commit name the tips of {@code authors}, whose rows it updates. */

@@ -213,8 +213,7 @@ class StorageReceiptTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A reader keeps a removed device's snapshot only with a connected writer's receipt")
+  @ExpectedToFail("These commits repeat no row, and only a connected writer can attest a snapshot")
   void readerDeliversTheSnapshotThatAnOfflineWritersUpdateFollows() {
     assertReaderDeliversOfflineWritersUpdate(/* readerHasSnapshot= */ true);
   }

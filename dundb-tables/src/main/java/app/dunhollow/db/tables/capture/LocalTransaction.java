@@ -43,6 +43,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -383,6 +384,11 @@ public final class LocalTransaction {
     payloads.addAll(migration.finishPayloads());
     ByteString last = payloads.remove(payloads.size() - 1);
     return new Output(last, CommitPayload.needsAdmin(groupName, schemaChanges), payloads);
+  }
+
+  /** Makes this device's first update of a row repeat it, if its insert's author is included. */
+  public void setRepeatedAuthors(Predicate<MachineId> includesAuthor) {
+    pendingChanges.setRepeatedAuthors(includesAuthor);
   }
 
   /** Returns the other authors of the inserts whose rows this transaction has updated. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Folds the events of a transaction's statements into one change per row. */
@@ -46,6 +47,8 @@ final class PendingChanges {
           });
 
   /** The events of each statement. */
+  private Predicate<MachineId> repeatsRowsOf = author -> false;
+
   private final Set<MachineId> updatedAuthors = new HashSet<>(0);
 
   private List<List<RowEvent>> statements = new ArrayList<>();
@@ -214,7 +217,8 @@ final class PendingChanges {
                   MigrationBacklog.TableObserver observer =
                       backlog.findObserver(requireNonNull(table.getTable()).getId());
                   for (PendingRow row : rows) {
-                    updates.accept(row.saveChange(table, versions, version, writer, observer));
+                    updates.accept(
+                        row.saveChange(table, versions, version, writer, observer, repeatsRowsOf));
                     MachineId author = row.getInsertAuthor();
                     if (author != null && !author.equals(versions.getAuthor())) {
                       updatedAuthors.add(author);
@@ -224,6 +228,10 @@ final class PendingChanges {
   }
 
   /** Removes the events, and returns their net effects by table id and key. */
+  void setRepeatedAuthors(Predicate<MachineId> includesAuthor) {
+    repeatsRowsOf = includesAuthor;
+  }
+
   Set<MachineId> getUpdatedAuthors() {
     return updatedAuthors;
   }

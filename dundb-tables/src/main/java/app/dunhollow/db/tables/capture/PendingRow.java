@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The net effect of a transaction's statements on one row, before it has a version. */
@@ -162,7 +163,8 @@ final class PendingRow {
       VersionSource versions,
       Version version,
       RowWriter writer,
-      MigrationBacklog.@Nullable TableObserver observer) {
+      MigrationBacklog.@Nullable TableObserver observer,
+      Predicate<MachineId> repeatsRowsOf) {
     RowState held = decodeHeldState(rows);
     if (kind == Base.Kind.INSERT_IF_ABSENT && held.isVisible()) {
       // A drop hides the held row, to which an insert-if-absent could yield.
@@ -221,12 +223,7 @@ final class PendingRow {
     table.getAliases().addAliasCells(cells);
     if (kind == Base.Kind.NONE) {
       insertAuthor = held.base().version().author();
-      // Whoever seals such a value as lost may have discarded the increments.
-      for (String column : cells.keySet()) {
-        if (!amounts.containsKey(column) && Increments.findSum(held, column) != null) {
-          amounts.put(column, -(Long) requireNonNull(Increments.subtractSum(held, column, 0L)));
-        }
-      }
+      addSeenSums(held, cells.keySet(), amounts);
     }
     RowState change = new RowState(base, cells);
     RowState merged = held.merge(change);
@@ -236,8 +233,24 @@ final class PendingRow {
     }
     // Lets the values be collected while the payload grows.
     row = Collections.emptyList();
-    return RowUpdate.forChange(table.getId(), key, held, change)
-        .withAmounts(new HashMap<>(amounts));
+    RowUpdate update =
+        RowUpdate.forChange(table.getId(), key, held, change).withAmounts(new HashMap<>(amounts));
+    return insertAuthor != null
+            && !insertAuthor.equals(version.author())
+            && repeatsRowsOf.test(insertAuthor)
+            && held.cells().values().stream()
+                .noneMatch(cell -> cell.version().author().equals(version.author()))
+        ? update.withRepeatedState(merged)
+        : update;
+  }
+
+  /** Whoever seals an assigned value as lost may have discarded the increments of its column. */
+  private static void addSeenSums(RowState held, Set<String> columnIds, Map<String, Long> amounts) {
+    for (String columnId : columnIds) {
+      if (!amounts.containsKey(columnId) && Increments.findSum(held, columnId) != null) {
+        amounts.put(columnId, -(Long) requireNonNull(Increments.subtractSum(held, columnId, 0L)));
+      }
+    }
   }
 
   /** After {@link #saveChange}, returns the author of the insert that it has updated, or null. */

@@ -61,7 +61,7 @@ public final class EqualWrites {
           }
         });
     writeVersions(update.tableId(), update.key(), kept);
-    return new RowUpdate(update.tableId(), update.key(), update.change(), overwritten);
+    return update.withOverwritten(overwritten);
   }
 
   public Map<String, Set<Version>> readVersions(ByteString tableId, ByteString key) {

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.SchemaChange;
@@ -136,6 +137,17 @@ public final class Merger {
     store.updateDroppedTables();
   }
 
+  /** Usually the receiver holds all of {@code state}, which then has no effect. */
+  private void mergeRepeatedState(RowUpdate update, RowState state) {
+    RowState held = store.getRows(update.tableId()).readState(update.key());
+    if (!held.merge(state).equals(held)) {
+      mergeRows(
+          update.tableId(),
+          List.of(KeyedRow.fromEncodedKey(update.key(), state)),
+          index -> RepeatedRow.CAUSALITY);
+    }
+  }
+
   /**
    * Makes the rows follow the drops of the catalog. Call it before a local statement or a commit
    * exposes them; until then, a drop can be voided and authorized without moving a row.
@@ -180,6 +192,11 @@ public final class Merger {
         tableId,
         rows,
         index -> isCovered ? new CoveredUpdate(updates.get(index)) : updates.get(index));
+    for (RowUpdate update : updates) {
+      if (update.repeatedState() != null) {
+        mergeRepeatedState(update, update.repeatedState());
+      }
+    }
   }
 
   private RowBatchMerge createBatchMerge(ByteString tableId) {

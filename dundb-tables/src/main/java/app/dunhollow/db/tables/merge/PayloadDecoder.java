@@ -182,7 +182,11 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     RowState change = new RowState(readBase(), readCells());
     Cell amounts =
         change.cells().isEmpty() ? null : change.cells().remove(Increments.AMOUNTS_COLUMN_ID);
+    Cell repeated = change.cells().isEmpty() ? null : change.cells().remove(RepeatedRow.COLUMN_ID);
     RowUpdate update = new RowUpdate(tableId, key, change, readFingerprints());
+    if (repeated != null && repeated.value() instanceof ByteString bytes) {
+      update = update.withRepeatedState(RepeatedRow.decodeState(bytes, commitCount));
+    }
     return amounts != null && amounts.value() instanceof ByteString bytes
         ? update.withAmounts(new BinaryReader(bytes).readValues())
         : update;

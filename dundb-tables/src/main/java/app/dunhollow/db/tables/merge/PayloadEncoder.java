@@ -9,6 +9,7 @@ import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RetainedRow;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.storage.TransactionManifest;
@@ -189,6 +190,14 @@ public final class PayloadEncoder {
           new Cell(
               cells.getOrDefault(Increments.COLUMN_ID, cells.values().iterator().next()).version(),
               amounts.takeBytes()));
+    }
+    RowState repeated = row.repeatedState();
+    if (repeated != null && !cells.isEmpty() && writer.getSize() < RepeatedRow.MAX_COMMIT_BYTES) {
+      ByteString bytes = RepeatedRow.encodeState(repeated);
+      if (bytes.size() <= RepeatedRow.MAX_COMMIT_BYTES) {
+        cells = new LinkedHashMap<>(cells);
+        cells.put(RepeatedRow.COLUMN_ID, new Cell(row.change().getHighestVersion(), bytes));
+      }
     }
     writer.writeNumber(cells.size());
     cells.forEach(

@@ -22,22 +22,32 @@ import org.jspecify.annotations.Nullable;
  * @param overwritten fingerprints of the versions that the author saw and replaced
  * @param amounts by column id, what the commit adds to a counter, or the sum of the increments that
  *     its author saw in a column that it assigns
+ * @param repeatedState see {@link RepeatedRow}
  */
 public record RowUpdate(
     ByteString tableId,
     ByteString key,
     RowState change,
     Set<Integer> overwritten,
-    Map<String, @Nullable Object> amounts)
+    Map<String, @Nullable Object> amounts,
+    @Nullable RowState repeatedState)
     implements Causality {
   public RowUpdate(ByteString tableId, ByteString key, RowState change, Set<Integer> overwritten) {
-    this(tableId, key, change, overwritten, Collections.emptyMap());
+    this(tableId, key, change, overwritten, Collections.emptyMap(), null);
+  }
+
+  public RowUpdate withRepeatedState(RowState state) {
+    return new RowUpdate(tableId, key, change, overwritten, amounts, state);
+  }
+
+  RowUpdate withOverwritten(Set<Integer> fingerprints) {
+    return new RowUpdate(tableId, key, change, fingerprints, amounts, repeatedState);
   }
 
   public RowUpdate withAmounts(Map<String, @Nullable Object> newAmounts) {
     return newAmounts.isEmpty()
         ? this
-        : new RowUpdate(tableId, key, change, overwritten, newAmounts);
+        : new RowUpdate(tableId, key, change, overwritten, newAmounts, repeatedState);
   }
 
   /**
