@@ -261,11 +261,11 @@ record GroupFileRebuilder(Machine machine, GroupId groupId, Path file, GroupFile
       salvage.addCheckpointedRecords(file, RecordStore::hasValidChecksum);
     }
     boolean rowsIntact = rebuild.rebuildTables(logIntact) || salvage.mergeIntactRows();
-    if (!logIntact && !new DeliveryMarker(file).isPresent()) {
-      rebuild.recordFormerWritersLoss(salvage.hasAddedOwnChange());
-    }
     if (!rowsIntact || Files.exists(WalRecovery.getLossMarker(file))) {
       recoverWrites(copy, file, salvage, target, () -> false);
+    }
+    if (!logIntact && !new DeliveryMarker(file).isPresent()) {
+      rebuild.recordFormerWritersLoss(salvage.hasAddedOwnChange());
     }
     rowsIntact &= salvage.copyConflicts();
     salvage.listWithheldChanges();

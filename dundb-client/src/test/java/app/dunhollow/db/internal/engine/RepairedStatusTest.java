@@ -2,6 +2,7 @@ package app.dunhollow.db.internal.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.GroupState;
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -82,11 +83,13 @@ class RepairedStatusTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("Only a snapshot can carry the rows, and a former writer cannot build one")
   void deviceThatLeftOfflineDeliversTheRowsOfADestroyedCommit() throws Exception {
     leaveOfflineWithADestroyedCommit();
 
     assertThat(founder.queryColumn(SELECT_ITEMS)).contains("first=1", "unsent=1");
+    assertThat(founder.engine.getMembership().getMembers()).hasSize(1);
+    assertThat(writer.engine.getStatus().state()).isEqualTo(GroupState.REMOVED);
+    assertThat(writer.engine.getStatus().unreplicatedCommitCount()).isZero();
   }
 
   @Test

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.DetachedItem;
@@ -190,6 +191,14 @@ public final class DetachedItems {
       ByteString key = RecordType.DETACHED.createKey(number);
       DetachedItem item = readItem(key);
       if (item == null) {
+        continue;
+      }
+      long lostPosition = writer && isOwnDeparture(item) ? findLostPosition() : 0;
+      if (lostPosition > 0) {
+        // After a departure, this device could not build the snapshot that replaces the item.
+        gaps.add(
+            () -> lostPosition > state.getLog().getEnd() || state.getLog().isIntact(lostPosition));
+        remainingIds.addAll(EntryId.fromMessages(item.getIdsList()));
         continue;
       }
       if (((writer && item.getInTables()) || gaps.isEmpty())
@@ -421,5 +430,29 @@ public final class DetachedItems {
 
   private boolean isFilled(List<EntryId> gap) {
     return !gap.isEmpty() && gap.stream().allMatch(state.getAncestry()::mayContainEntry);
+  }
+
+  private boolean isOwnDeparture(DetachedItem item) {
+    Entry entry =
+        item.getEntry().isEmpty() ? null : Entry.parse(state.getGroupId(), item.getEntry());
+    if (entry == null
+        || !entry.isControl()
+        || !entry.getAuthor().equals(self)
+        || !state.getAncestry().holdsParents(entry)
+        || !state.getMembership().acceptsRecord(self, entry.getPayload())) {
+      return false;
+    }
+    Membership trial = state.getMembership().copy();
+    trial.addRecord(entry.getId().hash(), self, entry.getPayload());
+    return trial.isRemoved(self);
+  }
+
+  /** Returns the last position of the log whose record is lost, or 0. */
+  private long findLostPosition() {
+    long position = state.getLog().getEnd();
+    while (position > 0 && state.getLog().isIntact(position)) {
+      position--;
+    }
+    return position;
   }
 }

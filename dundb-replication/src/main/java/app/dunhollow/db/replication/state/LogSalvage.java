@@ -56,7 +56,11 @@ final class LogSalvage {
     membership = new Membership(Founding.parseTrusted(gate.getFounding()));
   }
 
-  void rewriteLog() {
+  /**
+   * @param detachesDeparture whether this device's departure and its later records leave the log,
+   *     so that it is a writer until it has built a snapshot
+   */
+  void rewriteLog(boolean detachesDeparture) {
     NavigableSet<Long> positions = new TreeSet<>();
     for (RecordType type : List.of(RecordType.LOG, RecordType.CONTROL)) {
       store.scanBytes(
@@ -82,6 +86,8 @@ final class LogSalvage {
 
     EntryLog log = new EntryLog(store);
     long prefixEnd = findPrefixEnd();
+    long departurePosition = detachesDeparture ? findDeparture(positions) : Long.MAX_VALUE;
+    prefixEnd = Math.min(prefixEnd, departurePosition - 1);
     long detachedNumber = gate.getLastDetachedNumber() + positions.tailSet(prefixEnd, false).size();
     gate.setLastDetachedNumber(detachedNumber);
     long stepBytes = 0;
@@ -91,9 +97,11 @@ final class LogSalvage {
       store.deleteRecord(RecordType.LOG.createKey(position));
       store.deleteRecord(RecordType.CONTROL.createKey(position));
       DetachedItem.Builder detached =
-          item instanceof EntryItem entry
-              ? appendEntry(log, entry, position <= prefixEnd)
-              : appendSnapshot(log, (SnapshotItem) item, position <= prefixEnd);
+          position == departurePosition
+              ? describeEntry((EntryItem) item)
+              : item instanceof EntryItem entry
+                  ? appendEntry(log, entry, position <= prefixEnd)
+                  : appendSnapshot(log, (SnapshotItem) item, position <= prefixEnd);
       if (detached != null) {
         store.putMessage(
             RecordType.DETACHED.createKey(detachedNumber--),
@@ -158,7 +166,7 @@ final class LogSalvage {
       EntryLog log, EntryItem item, boolean inPrefix) {
     Entry entry = item.parseEntry(groupId);
     if (!inPrefix && !(log.getAncestry().holdsParents(entry) && staysAfterGap(entry))) {
-      return DetachedItem.newBuilder().addIds(entry.getId().toMessage()).setEntry(item.getEntry());
+      return describeEntry(item);
     }
     if (!log.getAncestry().containsEntry(entry.getId())) {
       log.appendEntry(entry, inPrefix && item.isStaged());
@@ -204,5 +212,26 @@ final class LogSalvage {
     } catch (CorruptRecordException e) {
       return null;
     }
+  }
+
+  private DetachedItem.Builder describeEntry(EntryItem item) {
+    return DetachedItem.newBuilder()
+        .addIds(item.parseEntry(groupId).getId().toMessage())
+        .setEntry(item.getEntry());
+  }
+
+  /** Returns the position of this device's last record that ends access, as a departure does. */
+  private long findDeparture(NavigableSet<Long> positions) {
+    for (long position : positions.descendingSet()) {
+      if (readItem(position) instanceof EntryItem item) {
+        Entry entry = item.parseEntry(groupId);
+        if (entry.isControl()
+            && machine.hasKey(entry.getAuthor())
+            && membership.endsAccess(entry.getPayload())) {
+          return position;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 }

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.LogRecord;
@@ -110,6 +111,13 @@ public final class TableReplayer {
         && state.getMembership().couldCommit(state.getSelf(), false)
         && !state.getMembership().isWriter(state.getSelf())
         && !state.getMembership().isDeleted()) {
+      if (state.getGate().isSynced()
+          && new KeyAccess(state.getMembership()).hasLeft(state.getSelf())) {
+        // No peer has reported the departure, which now waits for the placeholder's snapshot.
+        state.getLog().commit();
+        new LogSalvage(machine, groupId, new RecordStore(store)).rewriteLog(true);
+        state = loadState();
+      }
       state.getUnsignedCommits().appendPlaceholder();
       state.getLog().commit();
     }
@@ -161,7 +169,7 @@ public final class TableReplayer {
     Gate gate = new Gate(new RecordStore(store), machine, true);
     // A join has no log before its founding record arrives.
     if (gate.getPhase() == GateRecord.Phase.NONE || !gate.getFounding().isEmpty()) {
-      new LogSalvage(machine, groupId, new RecordStore(store)).rewriteLog();
+      new LogSalvage(machine, groupId, new RecordStore(store)).rewriteLog(false);
     }
   }
 
