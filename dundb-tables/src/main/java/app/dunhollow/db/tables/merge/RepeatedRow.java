@@ -52,7 +52,7 @@ final class RepeatedRow implements Causality {
     return writer.takeBytes();
   }
 
-  /** Throws {@link MalformedDataException} unless {@code bytes} is the state of a visible row. */
+  /** Throws {@code MalformedDataException} unless {@code bytes} is the state of a visible row. */
   static RowState decodeState(ByteString bytes, BigInteger commitCount) {
     checkData(bytes.size() <= MAX_COMMIT_BYTES, "a repeated row is too large");
     BinaryReader reader = new BinaryReader(bytes);
