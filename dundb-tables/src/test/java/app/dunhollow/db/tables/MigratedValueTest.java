@@ -203,7 +203,6 @@ class MigratedValueTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("An update hides the values of every concurrent insert-if-absent")
   void valueComputedFromASeedLosesToAnInsertIfAbsent() {
     executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, amount)");
     first.runTransaction(
@@ -372,5 +371,20 @@ class MigratedValueTest extends TwoDeviceFixture {
                     + conflict.primaryKey()
                     + conflict.lostValues())
         .toList();
+  }
+
+  @Test
+  void valueComputedFromASeedReachesEveryMemberBesideAnEdit() {
+    executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, amount, note)");
+    first.runTransaction(
+        transaction ->
+            transaction.seed(
+                first.database.parseStatement("INSERT INTO t VALUES (1, NULL, 'a')"), List.of()));
+    second.receiveFrom(first);
+    second.execute("UPDATE t SET note = 'b'");
+    rebuildTable(first, "amount NOT NULL, note", "coalesce(amount, 0), note FROM t");
+
+    assertSyncedRows("SELECT amount, note FROM t", "[[0, b]]");
+    assertThat(listConflicts(second)).isEmpty();
   }
 }

@@ -19,8 +19,10 @@ import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableRows;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -143,6 +145,7 @@ final class CopyDifferences {
       return replaceRow(
           key, held, Base.forInsert(createSuccessor.apply(held.getHighestVersion()), values));
     }
+    Base base = replaceSeed(held, values, changedIds);
     Map<String, Cell> cells = new HashMap<>();
     for (String changedId : changedIds) {
       // Only the columns that a CHECK connects must win or lose together.
@@ -160,9 +163,43 @@ final class CopyDifferences {
           id -> cells.put(id, new Cell(version, Increments.subtractSum(held, id, values.get(id)))));
     }
     table.getAliases().addAliasCells(cells);
-    return cells.isEmpty()
-        ? null
-        : RowUpdate.forChange(table.getId(), key, held, new RowState(Base.NONE, cells));
+    RowState change = new RowState(base, cells);
+    return change.isEmpty() ? null : RowUpdate.forChange(table.getId(), key, held, change);
+  }
+
+  /**
+   * Returns a seed with those changed {@code values} that replace a seed's, and removes them from
+   * {@code changedIds}. As updates, they would hide the values of a concurrent insert-if-absent.
+   * Returns {@link Base#NONE} if there are none.
+   */
+  private Base replaceSeed(
+      RowState held, Map<String, @Nullable Object> values, List<String> changedIds) {
+    Base seed = held.base();
+    Version former = seed.version();
+    if (seed.kind() != Base.Kind.SEED || former.timestamp() - 2 < seed.floor().timestamp()) {
+      return Base.NONE;
+    }
+    Map<String, @Nullable Object> seeded = new HashMap<>(seed.values());
+    boolean isChanged = false;
+    for (String changedId : List.copyOf(changedIds)) {
+      String storedId = table.getColumnHistory().getStoredId(changedId);
+      List<String> inputIds = new ArrayList<>(List.of(changedId));
+      table.addConnectedColumns(inputIds);
+      inputIds.replaceAll(table.getColumnHistory()::getStoredId);
+      inputIds.addAll(requireNonNull(droppedInputs.get(changedId)));
+      if (Collections.disjoint(inputIds, held.cells().keySet())) {
+        seeded.put(storedId, Increments.subtractSum(held, storedId, values.get(storedId)));
+        changedIds.remove(changedId);
+        isChanged = true;
+      }
+    }
+    // The earlier of two seeds wins.
+    Version earlier =
+        createSuccessor.apply(
+            new Version(former.timestamp() - 2, BigInteger.ZERO, former.author(), 0));
+    return isChanged
+        ? new Base(seed.kind(), seed.anchor(), earlier, seed.floor(), seeded)
+        : Base.NONE;
   }
 
   private RowUpdate replaceRow(ByteString key, RowState held, Base base) {
