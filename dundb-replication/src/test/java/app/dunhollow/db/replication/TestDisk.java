@@ -7,6 +7,7 @@ import app.dunhollow.db.core.state.SnapshotBase;
 import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.state.TableComparison;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.error.LimitExceededException;
@@ -72,6 +73,10 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public boolean reusesChunks;
 
   public boolean buildsInvalidSnapshots;
+
+  /** Whether every checkpoint seems to equal the rows. */
+  public boolean approvesCheckpoints;
+
   public boolean exceedsSnapshotLimit;
   public boolean acceptsInvalidSnapshots;
   public int commitCount;
@@ -240,11 +245,12 @@ public final class TestDisk implements GroupStore, ReplicatedState {
 
   @Override
   public SnapshotSource openSnapshot() {
-    if (buildsNoSnapshots) {
-      return null;
-    }
     List<String> pinnedRows =
         buildsInvalidSnapshots ? List.of("row of an invalid snapshot") : List.copyOf(committedRows);
+    return buildsNoSnapshots ? null : createSource(pinnedRows);
+  }
+
+  private SnapshotSource createSource(List<String> pinnedRows) {
     return new SnapshotSource() {
       private final BitSet reproducedIndexes = new BitSet();
 
@@ -311,6 +317,11 @@ public final class TestDisk implements GroupStore, ReplicatedState {
         chunks.forEach(chunk -> knownRows.add(chunk.toStringUtf8()));
         commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
         return knownRows.containsAll(pinnedRows);
+      }
+
+      @Override
+      public TableComparison beginComparison() {
+        return new TestComparison(List.copyOf(committedRows), approvesCheckpoints);
       }
 
       @Override

@@ -110,6 +110,14 @@ public final class MembershipOperations {
     runUpdate(replica::rotateKey);
   }
 
+  public void setRetention(long seconds) {
+    runUpdate(() -> replica.setRetention(seconds));
+  }
+
+  public void purge() {
+    runUpdate(replica::purge);
+  }
+
   public void requireFeatureLevel(int level) {
     runUpdate(() -> replica.requireFeatureLevel(level));
   }

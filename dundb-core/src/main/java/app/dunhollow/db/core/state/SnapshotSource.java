@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A consistent view of all tables. It is read on a background thread and blocks no writer. */
 public interface SnapshotSource extends AutoCloseable {
@@ -47,6 +48,14 @@ public interface SnapshotSource extends AutoCloseable {
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     return false;
+  }
+
+  /**
+   * Starts a comparison with this state, which must stay open until its end. Returns null if these
+   * tables cannot be compared, and so keep their whole log.
+   */
+  default @Nullable TableComparison beginComparison() {
+    return null;
   }
 
   @Override

@@ -95,7 +95,8 @@ final class HostedGroup implements ReplicaListener {
             store,
             owner.getCommitter(),
             this::findDigest,
-            () -> owner.getListener().onCommitFailed(groupId));
+            () -> owner.getListener().onCommitFailed(groupId),
+            () -> owner.getListener().onCheckpointsChanged(groupId));
     forwarder =
         new GroupForwarder(
             groupId, owner.getSender(), this::tryExecute, this::requestPass, owner::getListener);

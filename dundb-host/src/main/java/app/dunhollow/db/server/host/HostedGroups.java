@@ -52,6 +52,9 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
 
     /** This host stores the group, and the group's records do not name it as a host. */
     default void onNotOwned(GroupId groupId) {}
+
+    /** A commit has changed the checkpoints of the group. Any thread. */
+    default void onCheckpointsChanged(GroupId groupId) {}
   }
 
   private final Machine machine;

@@ -21,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostedStore implements GroupStore {
   private static final int MAX_PREFETCH_COUNT = 128;
+  private static final ByteString CHECKPOINTS_KEY = RecordType.CHECKPOINTS.createKey();
 
   private final GroupStore store;
   private final GroupCommitter committer;
   private final Supplier<@Nullable ByteString> findDigest;
   private final Runnable onFailure;
+  private final Runnable onCheckpointsChanged;
   private ByteString storedDigest = ByteString.EMPTY;
 
   /** A copy of all records from {@code startKey}, inclusive, to {@code endKey}, exclusive. */
@@ -42,12 +44,15 @@ final class HostedStore implements GroupStore {
   /**
    * @param findDigest returns the digest after the next commit, or null if that changes no entry
    * @param onFailure runs on any thread after a failed commit
+   * @param onCheckpointsChanged runs on any thread after a commit of the {@code CheckpointState}
    */
   HostedStore(
       GroupStore store,
       GroupCommitter committer,
       Supplier<@Nullable ByteString> findDigest,
-      Runnable onFailure) {
+      Runnable onFailure,
+      Runnable onCheckpointsChanged) {
+    this.onCheckpointsChanged = onCheckpointsChanged;
     this.store = store;
     this.committer = committer;
     this.findDigest = findDigest;
@@ -120,6 +125,7 @@ final class HostedStore implements GroupStore {
       } else {
         store.commitWithoutSync(prepareChanges(changes));
       }
+      reportCheckpoints(changes);
     } catch (StorageException e) {
       recordFailure();
       throw e;
@@ -141,6 +147,8 @@ final class HostedStore implements GroupStore {
         failure -> {
           if (failure != null) {
             recordFailure();
+          } else {
+            reportCheckpoints(changes);
           }
           callback.accept(failure);
         });
@@ -189,6 +197,12 @@ final class HostedStore implements GroupStore {
         || RecordType.BRANCH.matchesKey(key)
         || RecordType.CONTROL.matchesKey(key)
         || RecordType.isExpendable(key);
+  }
+
+  private void reportCheckpoints(SortedMap<ByteString, ByteString> changes) {
+    if (changes.containsKey(CHECKPOINTS_KEY)) {
+      onCheckpointsChanged.run();
+    }
   }
 
   private void recordFailure() {

@@ -20,6 +20,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   final Scrubber scrubber;
   private final PolicyRefresher refresher;
   private final MissedAppends missedAppends;
+  private final CheckpointReviews reviews;
 
   Maintenance(Machine machine, MaintenanceContext context) {
     this.context = context;
@@ -28,7 +29,8 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     index = new DigestIndex(context);
     publisher = new SummaryPublisher(context, index, repairQueue);
     receiver = new SummaryReceiver(context, index, repairQueue);
-    scrubber = new Scrubber(machine, context, index, repairQueue);
+    reviews = new CheckpointReviews(context);
+    scrubber = new Scrubber(machine, context, index, repairQueue, reviews);
     refresher = new PolicyRefresher(context);
     missedAppends = new MissedAppends(context, publisher);
   }
@@ -104,6 +106,11 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   @Override
   public boolean tryDeferAppend(MachineId owner, GroupId groupId) {
     return missedAppends.tryDefer(owner, groupId);
+  }
+
+  @Override
+  public void onCheckpointsChanged(GroupId groupId) {
+    context.executor().execute(() -> reviews.scheduleReview(groupId));
   }
 
   @Override

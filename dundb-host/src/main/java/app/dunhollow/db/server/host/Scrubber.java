@@ -49,12 +49,18 @@ final class Scrubber {
   private final MaintenanceContext context;
   private final DigestIndex index;
   private final RepairQueue repairQueue;
+  private final CheckpointReviews reviews;
   private final Set<GroupId> scrubbedGroups = new HashSet<>();
   private final Set<GroupId> corruptGroups = ConcurrentHashMap.newKeySet();
   private long scheduledGroupCount;
 
   Scrubber(
-      Machine machine, MaintenanceContext context, DigestIndex index, RepairQueue repairQueue) {
+      Machine machine,
+      MaintenanceContext context,
+      DigestIndex index,
+      RepairQueue repairQueue,
+      CheckpointReviews reviews) {
+    this.reviews = reviews;
     this.index = index;
     this.machine = machine;
     this.context = context;
@@ -84,6 +90,7 @@ final class Scrubber {
                   repairRecords(groupId, corruptKeys);
                   if (corruptKeys.isEmpty()) {
                     finishDeletion(groupId);
+                    reviews.scheduleReview(groupId);
                   }
                 } finally {
                   afterScan.run();

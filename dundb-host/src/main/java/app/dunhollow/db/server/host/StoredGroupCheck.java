@@ -39,7 +39,7 @@ final class StoredGroupCheck {
   void countRecord(ByteString key) {
     if (RecordType.CHUNK.matchesKey(key)) {
       chunkKeys.add(key);
-    } else if (key.equals(RecordType.LOG.createKey(logItemCount + 1))) {
+    } else if (RecordType.LOG.matchesKey(key)) {
       logItemCount++;
     }
   }
@@ -83,7 +83,7 @@ final class StoredGroupCheck {
       return true;
     }
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
-    if (logItemCount < state.getLog().getEnd()
+    if (logItemCount + state.getLog().countErasedPositions() < state.getLog().getEnd()
         || (snapshot != null
             && !IntStream.range(0, snapshot.getObjects().getObjectCount())
                 .mapToObj(snapshot.getObjects()::getKey)

@@ -169,6 +169,7 @@ final class DeviceEngine extends SyncEngine {
       statusReporter.updateJoinBytes();
     }
     ownCommits.verifyNextItems(lastError.get());
+    compaction.prepareCommit();
     overwrites.prepareCommit();
     saveProgressIfDue();
   }

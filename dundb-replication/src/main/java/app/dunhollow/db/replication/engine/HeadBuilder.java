@@ -56,7 +56,8 @@ public final class HeadBuilder {
             .setFeatures(state.getMachine().features().bits())
             .setMaxLogBytes(
                 new HostQuota(state, policy).getQuotaBytes(policy)
-                    - state.getSnapshots().countLogItemBytes())
+                    - state.getSnapshots().countLogItemBytes()
+                    + state.getAncestry().countErasedBytes())
             .setQuietSnapshotBytes(SnapshotBuildTimer.computeDueBytes(state, /* quiet= */ true))
             .setBusySnapshotBytes(SnapshotBuildTimer.computeDueBytes(state, /* quiet= */ false))
             .setDevicesNeedEngine(devicesNeedEngine);

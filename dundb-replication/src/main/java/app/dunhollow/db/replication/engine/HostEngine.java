@@ -66,7 +66,7 @@ final class HostEngine extends SyncEngine {
             policy,
             requireNonNull(catchUp),
             () -> !deferredRequests.isEmpty(),
-            limitedAdmissions::isActive);
+            () -> limitedAdmissions.isActive() || compaction.needsHosts());
   }
 
   /** Syncs the group with its other hosts once. */

@@ -28,6 +28,8 @@ import app.dunhollow.db.replication.maintenance.LevelRaiser;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.Retention;
+import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.HeldTips;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -376,6 +379,26 @@ public final class Replica {
     getMembership().checkFeatureLevel(level, operation);
   }
 
+  /** Sets the group's retention period. Needs an admin. It is not durable until the next flush. */
+  public void setRetention(long seconds) {
+    appendRetentionRecord(
+        "A retention period", retention -> retention.createPeriodRecord(getId(), seconds));
+  }
+
+  /** Ends the retention of all that this device holds now. Like {@link #setRetention} otherwise. */
+  public void purge() {
+    appendRetentionRecord(
+        "A purge",
+        retention ->
+            retention.createPurgeRecord(
+                getId(), getMachine().environment().clock().getWallMillis()));
+  }
+
+  /** Returns the state of this machine's checkpoints. */
+  public CheckpointState getCheckpoints() {
+    return loop.getEngine().getState().getCheckpoints().getRecord();
+  }
+
   /** Queues a flush, and returns the outcome of the one that covers all changes so far. */
   public CompletableFuture<Void> whenFlushed() {
     return loop.whenFlushed();
@@ -507,6 +530,15 @@ public final class Replica {
   /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
   @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
     return loop.acceptStream(stream, opening);
+  }
+
+  private void appendRetentionRecord(
+      String operation, Function<Retention, ByteString> createRecord) {
+    createPermissions().checkMember();
+    // A refused call must not raise the level.
+    ByteString unused = createRecord.apply(new Retention(getMembership()));
+    ensureFeatureLevel(Retention.LEVEL, operation);
+    appendControl(createRecord.apply(new Retention(getMembership())));
   }
 
   private DeviceEngine getDeviceEngine() {

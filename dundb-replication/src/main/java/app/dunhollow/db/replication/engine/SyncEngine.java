@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.engine;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -11,6 +13,7 @@ import app.dunhollow.db.replication.channel.DialBackoff;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.channel.OpeningMessage;
+import app.dunhollow.db.replication.checkpoint.Compaction;
 import app.dunhollow.db.replication.departure.KeyCollector;
 import app.dunhollow.db.replication.expiry.ExpiryClock;
 import app.dunhollow.db.replication.fetch.FetchScheduler;
@@ -91,6 +94,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   final SnapshotScheduler snapshotScheduler;
   final StatusReporter statusReporter;
+  final Compaction compaction;
 
   final StorageReceipts receipts;
 
@@ -184,7 +188,20 @@ abstract class SyncEngine implements ChannelTable.Listener {
             digests,
             this::findJoinRefusal,
             snapshotScheduler);
+    compaction = addComponent(createCompaction(hiddenAncestors));
     sessionStarter = createSessionStarter(hiddenAncestors);
+  }
+
+  private Compaction createCompaction(HiddenAncestors hiddenAncestors) {
+    return new Compaction(
+        state,
+        loop,
+        sessions,
+        fetchScheduler,
+        repair,
+        snapshotScheduler,
+        hiddenAncestors,
+        () -> requireNonNull(catchUp).canAdmit());
   }
 
   private SessionStarter createSessionStarter(HiddenAncestors hiddenAncestors) {
@@ -306,6 +323,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     channels.abortAll();
     loop.cancelTimer();
     snapshotScheduler.close();
+    components.forEach(SyncComponent::close);
   }
 
   /** Makes the next commit act as if the membership had changed. */

@@ -30,7 +30,9 @@ public enum Feature {
   ZONES(34),
 
   /** A host serves watch streams, which report the changes of a device's dormant groups. */
-  GROUP_WATCH(29);
+  GROUP_WATCH(29),
+  /** The machine exchanges checkpoints, and erases the commits that they cover. */
+  CHECKPOINTS(46);
 
   private final int bitIndex;
 

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.fetch;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.ErasedItem;
 import app.dunhollow.db.replication.objects.ObjectSet;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.ObjectPurpose;
@@ -73,7 +74,10 @@ public final class RecordRepair {
       long endPosition = Math.min(state.getLog().getEnd(), position + NEIGHBOR_CHECK_COUNT);
       addLogItem(position);
       LongStream.rangeClosed(Math.max(1, position - NEIGHBOR_CHECK_COUNT), endPosition)
-          .filter(neighbor -> !state.getStore().isReadable(RecordType.LOG.createKey(neighbor)))
+          .filter(
+              neighbor ->
+                  !isErased(neighbor)
+                      && !state.getStore().isReadable(RecordType.LOG.createKey(neighbor)))
           .forEach(this::addLogItem);
     } else if (RecordType.CHUNK.matchesKey(key) || RecordType.COMMIT_PART.matchesKey(key)) {
       ObjectSet objects = ObjectLookup.findDamagedSet(state, key);
@@ -182,7 +186,13 @@ public final class RecordRepair {
   /** A record can also become readable by itself, or be deleted with a superseded snapshot. */
   private boolean isObsolete(ByteString key) {
     ObjectSet objects = setsByKey.get(key);
-    return state.getStore().isReadable(key) || (objects != null && objects.isDeleted());
+    return state.getStore().isReadable(key)
+        || (objects != null && objects.isDeleted())
+        || (RecordType.LOG.matchesKey(key) && isErased(RecordType.readNumber(key)));
+  }
+
+  private boolean isErased(long position) {
+    return state.getLog().findIntactItem(position) instanceof ErasedItem;
   }
 
   /** Returns false unless the record of {@code key} has a local copy or is dispensable. */
@@ -190,7 +200,12 @@ public final class RecordRepair {
     RecordStore store = state.getStore();
     if (RecordType.CONTROL.matchesKey(key)) {
       store.putBytes(key, store.getBytes(RecordType.LOG.createKey(RecordType.readNumber(key))));
+    } else if (RecordType.ERASED_RANGES.matchesKey(key)) {
+      store.putBytes(
+          key, store.getBytes(RecordType.ERASED_RANGES.createKey(1 - RecordType.readNumber(key))));
     } else if (RecordType.DETACHED.matchesKey(key)
+        || RecordType.PACKED_INDEX.matchesKey(key)
+        || RecordType.CHECKPOINTS.matchesKey(key)
         || RecordType.PARTIAL_COMMIT.matchesKey(key)
         || RecordType.SPACE_PROBE.matchesKey(key)
         || RecordType.isExpendable(key)) {

@@ -230,7 +230,7 @@ public final class Donor {
 
     long byteCount = state.getLog().getControlBytes() + state.getLog().getCommitBytes();
     if (snapshot == null) {
-      byteCount += state.getSnapshots().countLogItemBytes();
+      byteCount = state.countLogBytes();
     } else {
       snapshot.getManifest().getFrontier().forEach(target::remove);
       accepted.setSnapshotId(snapshot.getManifest().getId());

@@ -40,13 +40,17 @@ public final class Ancestry {
   private final Set<Integer> changedBranches = new HashSet<>();
 
   private int tipCount;
+  private final PackedIndex packedIndex;
+  private long erasedPosition;
 
   Ancestry(RecordStore store) {
     this.store = store;
+    packedIndex = new PackedIndex(store);
     branches = store.readMessages(RecordType.BRANCH, 0, Long.MAX_VALUE, BranchRecord.parser());
     for (int branch = 0; branch < branches.size(); branch++) {
       registerBranch(getLastId(branch).chain(), branch);
       tipCount += branches.get(branch).getTip() ? 1 : 0;
+      erasedPosition = Math.max(erasedPosition, branches.get(branch).getErasedPosition());
     }
   }
 
@@ -56,7 +60,8 @@ public final class Ancestry {
       BranchRecord record = branches.get(branch);
       if (id.sequence() >= record.getFirstSequence()
           && id.sequence() <= record.getLast().getSequence()
-          && readIndex(branch, id.sequence()).getHash().equals(id.hash())) {
+          && readIndex(branch, id.sequence()).getHash().equals(id.hash())
+          && !id.hash().equals(PackedIndex.UNKNOWN_HASH)) {
         return createPoint(branch, id.sequence());
       }
     }
@@ -87,17 +92,17 @@ public final class Ancestry {
   /** Returns the position of the first snapshot that added a tip, or 0. */
   public long getFirstSnapshotPosition() {
     return branches.stream()
-        .filter(BranchRecord::getFromSnapshot)
+        .filter(record -> record.getFromSnapshot() && record.getErasedSequence() == 0)
         .mapToLong(BranchRecord::getFirstPosition)
         .findFirst()
         .orElse(0);
   }
 
-  /** Returns the tips that snapshots have added. */
+  /** Returns the tips that snapshots have added, unless a checkpoint has replaced them. */
   public List<EntryId> listSnapshotTips() {
     List<EntryId> tips = new ArrayList<>();
     for (int branch = 0; branch < branches.size(); branch++) {
-      if (branches.get(branch).getFromSnapshot()) {
+      if (branches.get(branch).getFromSnapshot() && branches.get(branch).getErasedSequence() == 0) {
         tips.add(getId(branch, branches.get(branch).getFirstSequence()));
       }
     }
@@ -214,6 +219,7 @@ public final class Ancestry {
         samples.add(new EntryId(chain, sequence, readIndex(branch, sequence).getHash()));
       }
     }
+    samples.removeIf(id -> id.hash().equals(PackedIndex.UNKNOWN_HASH));
     return samples;
   }
 
@@ -254,6 +260,71 @@ public final class Ancestry {
     return containsEntry(id) || !listPossibleDescendants(id).isEmpty();
   }
 
+  /** Returns the position of the first commit or snapshot, or {@link Long#MAX_VALUE}. */
+  public long getFirstCommitPosition() {
+    return branches.stream()
+        .filter(record -> !record.getLast().getControl())
+        .mapToLong(BranchRecord::getFirstPosition)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Returns the position of the last erased item, or 0. */
+  public long getErasedPosition() {
+    return erasedPosition;
+  }
+
+  /** Returns the size of the erased commits, with their parts. */
+  public long countErasedBytes() {
+    return branches.stream().mapToLong(BranchRecord::getErasedBytes).sum();
+  }
+
+  /** Returns whether an entry of {@code chain} is erased. */
+  public boolean hasErasedEntry(ChainId chain) {
+    return getBranches(chain).stream()
+        .anyMatch(branch -> branches.get(branch).getErasedSequence() > 0);
+  }
+
+  /** Returns the erased entries of which no erased entry descends. */
+  public List<EntryId> listErasedTips() {
+    Set<BranchPoint> parents = new HashSet<>();
+    branches.stream()
+        .filter(record -> record.getErasedSequence() > 0)
+        .forEach(record -> parents.addAll(record.getParentsList()));
+    List<EntryId> tips = new ArrayList<>();
+    for (int branch = 0; branch < branches.size(); branch++) {
+      long sequence = branches.get(branch).getErasedSequence();
+      if (sequence > 0 && !parents.contains(createPoint(branch, sequence))) {
+        tips.add(getId(branch, sequence));
+      }
+    }
+    return tips;
+  }
+
+  /**
+   * Moves the index of {@code branch} up to {@code sequence} into the packed index, before those
+   * entries, which have {@code byteCount} bytes, are erased.
+   */
+  void packIndex(int branch, long sequence, long byteCount) {
+    BranchRecord record = branches.get(branch);
+    // An item of several branches can be erased after the later entries of one of them.
+    long endSequence = Math.max(sequence, record.getErasedSequence());
+    long position = readIndex(branch, endSequence).getPosition();
+    packedIndex.appendEntries(branch, record, endSequence, each -> readIndex(branch, each));
+    for (long each = Math.max(record.getFirstSequence(), record.getErasedSequence() + 1);
+        each <= endSequence;
+        each++) {
+      store.deleteRecord(RecordType.INDEX.createKey(branch, each));
+    }
+    replaceBranch(
+        branch,
+        record.toBuilder()
+            .setErasedSequence(endSequence)
+            .setErasedPosition(Math.max(position, record.getErasedPosition()))
+            .setErasedBytes(record.getErasedBytes() + byteCount));
+    erasedPosition = Math.max(erasedPosition, position);
+  }
+
   int getBranchCount() {
     return branches.size();
   }
@@ -274,6 +345,9 @@ public final class Ancestry {
 
   /** Rebuilds a corrupt index record from the log. */
   private IndexRecord readStoredIndex(int branch, long sequence) {
+    if (sequence <= branches.get(branch).getErasedSequence()) {
+      return packedIndex.readIndex(branch, branches.get(branch), sequence);
+    }
     ByteString key = RecordType.INDEX.createKey(branch, sequence);
     try {
       return store.getMessage(key, IndexRecord.parser());
@@ -344,7 +418,7 @@ public final class Ancestry {
     replaceBranch(parent.getBranch(), branches.get(parent.getBranch()).toBuilder().setTip(false));
   }
 
-  /** Removes the ids from log {@code position} on. */
+  /** Removes the ids from log {@code position} on, which precedes or follows all erased ones. */
   void truncate(long position) {
     for (int branch = branches.size() - 1; branch >= 0; branch--) {
       EntryId last = getLastId(branch);
@@ -365,9 +439,14 @@ public final class Ancestry {
         store.deleteRecord(RecordType.BRANCH.createKey(branch));
       }
     }
+    if (position <= erasedPosition) {
+      packedIndex.clear();
+      erasedPosition = 0;
+    }
     for (int child = 0; child < branches.size(); child++) {
-      // The proof of a hidden ancestor can rest on the removed items.
-      if (branches.get(child).getFromSnapshot()) {
+      // The proof of a hidden ancestor can rest on the removed items, unless a checkpoint covers
+      // both.
+      if (branches.get(child).getFromSnapshot() && branches.get(child).getErasedSequence() == 0) {
         replaceBranch(child, branches.get(child).toBuilder().clearParents());
       }
       for (BranchPoint parent : branches.get(child).getParentsList()) {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 
 /** The part of this machine's log that a peer or a snapshot holds. It includes all ancestors. */
 public final class Coverage {
@@ -69,6 +70,9 @@ public final class Coverage {
 
   /** Returns whether {@code item} adds nothing to this coverage and the items before it. */
   public boolean containsItem(LogItem item) {
+    if (item instanceof ErasedItem) {
+      return extendPrefix(item.getPosition() - 1, item.getEndPosition()) == item.getEndPosition();
+    }
     LogRecord record = item.record;
     if (record.getSnapshotBranchCount() == 0) {
       return getSequence(record.getBranch()) >= record.getSequence();
@@ -79,6 +83,24 @@ public final class Coverage {
       }
     }
     return true;
+  }
+
+  /** Returns the position of the last covered commit or snapshot, or 0. */
+  public long findLastCommitPosition() {
+    long position = 0;
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      if (getSequence(branch) > 0 && !ancestry.getLastId(branch).chain().control()) {
+        position =
+            Math.max(position, ancestry.readIndex(branch, getSequence(branch)).getPosition());
+      }
+    }
+    return position;
+  }
+
+  /** Returns whether every erased entry is covered. */
+  public boolean containsErasedEntries() {
+    return IntStream.range(0, ancestry.getBranchCount())
+        .allMatch(branch -> getSequence(branch) >= ancestry.getBranch(branch).getErasedSequence());
   }
 
   /** Extends the covered log prefix that ends at {@code position}, at most to {@code logEnd}. */

@@ -33,6 +33,9 @@ public final class Entry {
 
   public static final int KIND_SPLIT_ADMIN_COMMIT = 5;
 
+  /** A plaintext {@code CheckpointNotice} in a writer's chain of commits. It changes no row. */
+  public static final int KIND_NOTICE = 6;
+
   /** The limit for the plaintext of a commit. */
   public static final int MAX_COMMIT_BYTES = 32 * 1024 * 1024;
 
@@ -148,6 +151,10 @@ public final class Entry {
   /** Returns whether this is a commit of a kind that this release can apply. */
   public boolean isKnownCommit() {
     return getKind() >= KIND_COMMIT && getKind() <= KIND_SPLIT_ADMIN_COMMIT;
+  }
+
+  public boolean isNotice() {
+    return getKind() == KIND_NOTICE;
   }
 
   public boolean needsAdmin() {

@@ -14,10 +14,13 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +35,7 @@ public final class EntryLog {
 
   private final RecordStore store;
   private final Ancestry ancestry;
+  private final ErasedPositions erased;
   private final NavigableMap<Long, LogRecord> recentRecords = new TreeMap<>();
   private long cachedBytes;
   private LogRecord lastRecord = LogRecord.getDefaultInstance();
@@ -40,6 +44,7 @@ public final class EntryLog {
   public EntryLog(RecordStore store) {
     this.store = store;
     ancestry = new Ancestry(store);
+    erased = new ErasedPositions(store, ancestry);
     for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
       LogRecord head = ancestry.getBranch(branch).getLogHead();
       if (head.getPosition().getPosition() > getEnd()) {
@@ -89,14 +94,60 @@ public final class EntryLog {
     return lastRecord.getPosition();
   }
 
-  /** Returns {@code position} with the running hash of the items up to it. */
+  /**
+   * Returns {@code position} with the running hash of the items up to it. Inside an erased range,
+   * that hash is lost, so the result is the prefix before the range.
+   */
   public LogPosition getPrefix(long position) {
+    ErasedItem range = erased.findRange(position);
+    if (range != null && position < range.getEndPosition()) {
+      return getPrefix(range.getPosition() - 1);
+    }
     return position == getEnd() ? getPrefix() : getRecord(position).getPosition();
   }
 
-  /** Returns the size of the commits that the log stores, with their parts. */
+  /** Returns the size of all appended commits, with their parts, including the erased ones. */
   public long getCommitBytes() {
     return lastRecord.getTotalCommitBytes();
+  }
+
+  /** Like {@link #getCommitBytes}, without the erased commits. */
+  public long countStoredCommitBytes() {
+    return getCommitBytes() - ancestry.countErasedBytes();
+  }
+
+  /** Returns the first erased position, or 0. */
+  public long getFirstErasedPosition() {
+    ErasedItem range = erased.findNextRange(1);
+    return range == null ? 0 : range.getPosition();
+  }
+
+  public long countErasedPositions() {
+    return erased.countPositions();
+  }
+
+  /** Returns {@code position}, or the end of the erased range that contains it. */
+  public long getItemEnd(long position) {
+    ErasedItem range = erased.findRange(position);
+    return range == null ? position : range.getEndPosition();
+  }
+
+  /** Returns all positions, of which the first erased one stands for all erased ones. */
+  public LongStream streamPositions() {
+    long firstErasedPosition = getFirstErasedPosition();
+    return LongStream.rangeClosed(1, getEnd())
+        .filter(position -> position == firstErasedPosition || erased.findRange(position) == null);
+  }
+
+  /** Returns the erased ranges in {@code store}, whose other records may be lost; or none. */
+  public static List<LogItem> readErasedItems(RecordStore store) {
+    try {
+      return ErasedPositions.readRanges(store).stream()
+          .map(LogItem::fromRecord)
+          .collect(Collectors.toList());
+    } catch (CorruptRecordException e) {
+      return List.of();
+    }
   }
 
   /** Returns the size of the control records that the log stores. */
@@ -109,8 +160,14 @@ public final class EntryLog {
     return estimateSums(position).getTotalCommitBytes();
   }
 
-  /** Returns the id of the entry at {@code position}, or the tips that a snapshot there added. */
+  /**
+   * Returns the id of the entry at {@code position}, or the tips that a snapshot there added, or
+   * those of all erased entries.
+   */
   public List<EntryId> listIdsAt(long position) {
+    if (erased.findRange(position) != null) {
+      return ancestry.listErasedTips();
+    }
     EntryId id = ancestry.findEntryAt(position);
     List<EntryId> ids = new ArrayList<>(id == null ? List.of() : List.of(id));
     for (int branch : listSnapshotBranches(position)) {
@@ -141,6 +198,7 @@ public final class EntryLog {
     try {
       return position >= 0
           && position <= getEnd()
+          && getItemEnd(position) == position
           && getPrefix(position).getRunningHash() == prefix.getRunningHash();
     } catch (CorruptRecordException e) {
       // The session falls back to frontiers, and can then repair the item.
@@ -181,9 +239,19 @@ public final class EntryLog {
     if (recentRecords.containsKey(start)) {
       return new ArrayList<>(recentRecords.tailMap(start).values());
     }
+    ErasedItem range = erased.findNextRange(start);
+    long end = range == null ? Long.MAX_VALUE : range.getPosition();
+    if (end <= start) {
+      return List.of(getRecord(start));
+    }
     List<LogRecord> items;
     try {
-      items = store.readMessages(RecordType.LOG, start, maxBytes, LogRecord.parser());
+      items =
+          store.readMessages(
+              RecordType.LOG.createKey(start),
+              RecordType.LOG.createKey(end),
+              maxBytes,
+              LogRecord.parser());
     } catch (CorruptRecordException e) {
       // The items before the corrupt one need not wait for its repair.
       return List.of(getRecord(start));
@@ -303,7 +371,39 @@ public final class EntryLog {
     clearCache();
   }
 
-  /** Removes the commits and snapshots from {@code position} on. The log must be durable. */
+  /**
+   * Erases {@code items}, which are stored commits and snapshots in log order, and keeps their ids.
+   * A checkpoint must already stand for them and all their ancestors.
+   */
+  public void eraseItems(List<LogItem> items) {
+    Map<Integer, Long> sequences = new TreeMap<>();
+    Map<Integer, Long> byteCounts = new TreeMap<>();
+    for (LogItem item : items) {
+      LogRecord record = item.record;
+      int firstBranch = record.getBranch();
+      for (int branch = firstBranch;
+          branch < firstBranch + Math.max(1, record.getSnapshotBranchCount());
+          branch++) {
+        sequences.merge(
+            branch,
+            Math.max(record.getSequence(), ancestry.getBranch(branch).getFirstSequence()),
+            Math::max);
+      }
+      byteCounts.merge(
+          firstBranch, (long) record.getEntry().size() + record.getPartBytes(), Long::sum);
+    }
+    erased.addItems(items);
+    sequences.forEach(
+        (branch, sequence) ->
+            ancestry.packIndex(branch, sequence, byteCounts.getOrDefault(branch, 0L)));
+    items.forEach(item -> deleteRecord(item.getPosition()));
+    ancestry.saveBranches(lastRecord);
+  }
+
+  /**
+   * Removes the commits and snapshots from {@code position} on, which must precede or follow all
+   * erased positions. The log must be durable.
+   */
   public void truncateCommits(long position, GroupId groupId) {
     List<EntryItem> controls = readControlItems();
     controls.removeIf(item -> item.getPosition() < position);
@@ -313,6 +413,9 @@ public final class EntryLog {
       }
     }
     store.deleteRecords(RecordType.UNSIGNED);
+    if (position <= ancestry.getErasedPosition()) {
+      erased.clear();
+    }
     ancestry.truncate(position);
     lastRecord = getRecord(position - 1).toBuilder().clearEntry().clearHash().build();
     clearCache();
@@ -359,10 +462,14 @@ public final class EntryLog {
     durableEnd = getEnd();
   }
 
-  /** Position 0 has an empty record. */
+  /** Position 0 has an empty record, and an erased one that of the rest of its range. */
   private LogRecord getRecord(long position) {
     if (position == 0) {
       return LogRecord.getDefaultInstance();
+    }
+    ErasedItem range = erased.findRange(position);
+    if (range != null) {
+      return range.record.toBuilder().setErasedCount(range.getEndPosition() - position + 1).build();
     }
     LogRecord record = recentRecords.get(position);
     return record != null

@@ -12,11 +12,19 @@ public abstract sealed class LogItem permits EntryItem, SnapshotItem {
   }
 
   public static LogItem fromRecord(LogRecord record) {
+    if (record.getErasedCount() > 0) {
+      return new ErasedItem(record);
+    }
     return record.getEntry().isEmpty() ? new SnapshotItem(record) : new EntryItem(record);
   }
 
-  public final long getPosition() {
+  public long getPosition() {
     return record.getPosition().getPosition();
+  }
+
+  /** Returns the last of the consecutive positions for which this item stands. */
+  public long getEndPosition() {
+    return getPosition();
   }
 
   /** Returns the hash of the entry, or the id of the snapshot. */

@@ -4,7 +4,7 @@ import app.dunhollow.db.replication.proto.LogRecord;
 import com.google.protobuf.ByteString;
 
 /** A snapshot in the log, which is the only source of some commits. */
-public final class SnapshotItem extends LogItem {
+public sealed class SnapshotItem extends LogItem permits ErasedItem {
   SnapshotItem(LogRecord record) {
     super(record);
   }

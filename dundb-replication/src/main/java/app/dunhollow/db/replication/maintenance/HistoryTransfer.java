@@ -191,7 +191,8 @@ public final class HistoryTransfer implements SyncComponent {
     checkInput(
         position >= 0 && position < endPosition,
         "History position is outside of the requested commits");
-    if (ancestry.listSnapshotTips().stream().anyMatch(coverage::containsEntry)) {
+    if (ancestry.getErasedPosition() > 0
+        || ancestry.listSnapshotTips().stream().anyMatch(coverage::containsEntry)) {
       return HistoryReply.getDefaultInstance();
     }
     HistoryReply.Builder reply = HistoryReply.newBuilder();

@@ -14,7 +14,6 @@ import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -142,13 +141,12 @@ public final class LostItemRecovery {
 
   /** Returns the positions of the readable log items for which {@code snapshot} stands. */
   private List<Long> listPositions(StoredSnapshot snapshot) {
-    List<Long> positions = new ArrayList<>();
-    for (long position = 1; position <= log.getEnd(); position++) {
-      if (log.findIntactItem(position) instanceof SnapshotItem item
-          && snapshot.listLogItemSlots().contains(item.getSlot())) {
-        positions.add(position);
-      }
-    }
-    return positions;
+    return log.streamPositions()
+        .filter(
+            position ->
+                log.findIntactItem(position) instanceof SnapshotItem item
+                    && snapshot.listLogItemSlots().contains(item.getSlot()))
+        .boxed()
+        .collect(Collectors.toList());
   }
 }

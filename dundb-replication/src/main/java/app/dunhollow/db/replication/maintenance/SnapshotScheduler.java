@@ -235,7 +235,7 @@ public final class SnapshotScheduler {
   /**
    * Has no effect unless the tables hold every item of the log. An unsafe key is replaced first.
    */
-  void startBuild(List<EntryId> replayedTips) {
+  public void startBuild(List<EntryId> replayedTips) {
     ByteString keyId = state.getKeyRing().getEncryptionKeyId();
     if (keyId == null && state.getMembership().isWriter(state.getSelf())) {
       loop.execute(state::rotateUnsafeKey);

@@ -47,6 +47,8 @@ final class AuthorityGraph {
 
   final List<KeyNode> keys = new ArrayList<>();
   final List<RecordNode> drops = new ArrayList<>(0);
+  final List<RecordNode> retentions = new ArrayList<>(0);
+  final List<RecordNode> purges = new ArrayList<>(0);
 
   /** In arrival order. */
   final List<Proposal> proposals = new ArrayList<>(0);

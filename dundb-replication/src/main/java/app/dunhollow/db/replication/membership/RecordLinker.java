@@ -148,6 +148,7 @@ final class RecordLinker {
         attachRecord(record, findAuthority(record, Role.ADMIN));
         graph.deletions.add(record);
       }
+      case RETENTION, PURGE -> linkRetention(record);
       case DELETION_RECEIPT -> linkDeletionReceipt(record);
       case FEATURE_LEVEL -> {
         findAuthority(record, Role.WRITER);
@@ -155,6 +156,15 @@ final class RecordLinker {
       }
       case ACTION_NOT_SET -> throw new IllegalArgumentException("unknown action");
     }
+  }
+
+  private void linkRetention(RecordNode record) throws UnknownIdException {
+    boolean purge = record.content.hasPurge();
+    checkRule(
+        purge || Retention.isValid(record.content.getRetention().getSeconds()),
+        "retention out of range");
+    attachRecord(record, findAuthority(record, Role.ADMIN));
+    (purge ? graph.purges : graph.retentions).add(record);
   }
 
   private void linkDeletionReceipt(RecordNode record) {

@@ -10,6 +10,8 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.proto.ProgressRecord;
+import app.dunhollow.db.replication.snapshot.CheckpointSlot;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -253,12 +255,22 @@ public final class Durability {
   /** Returns the position of this device's first commit under each key id. */
   public Map<ByteString, Long> findOwnKeyPositions() {
     Map<ByteString, Long> positions = new LinkedHashMap<>();
+    StoredSnapshot checkpoint = CheckpointSlot.findSnapshot(state.getSnapshots());
+    if (checkpoint != null
+        && state.listOwnChains(false).stream().anyMatch(state.getAncestry()::hasErasedEntry)) {
+      // A member that lacks the erased commits needs the key of the checkpoint instead.
+      positions.put(checkpoint.getManifest().getKeyId(), state.getLog().getFirstErasedPosition());
+    }
     long endPosition = state.getLastOwnPosition(false);
-    for (long position = 1; position <= endPosition; position++) {
+    for (long position = 1;
+        position <= endPosition;
+        position = state.getLog().getItemEnd(position) + 1) {
       EntryItem item = state.getLog().findIntactEntry(position);
       if (item != null) {
         Entry entry = item.parseEntry(state.getGroupId());
-        if (!entry.isControl() && state.getMachine().hasKey(entry.getAuthor())) {
+        if (!entry.isControl()
+            && !entry.isNotice()
+            && state.getMachine().hasKey(entry.getAuthor())) {
           positions.putIfAbsent(entry.getKeyId(), position);
         }
       }

@@ -75,7 +75,7 @@ public final class DeletedValueFilter {
   }
 
   /** Returns whether the peer may get {@code snapshot}, and has not found it invalid. */
-  boolean allowsSnapshot(StoredSnapshot snapshot) {
+  public boolean allowsSnapshot(StoredSnapshot snapshot) {
     InvitationRecord invitation = findInvitation();
     return !invalidSnapshotIds.contains(snapshot.getManifest().getId())
         && (invitation == null || SnapshotRequirement.isMetBySnapshot(invitation, snapshot));

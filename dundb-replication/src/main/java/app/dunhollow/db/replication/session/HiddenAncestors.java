@@ -50,7 +50,7 @@ public final class HiddenAncestors implements SyncComponent {
    * On a device: links the old tips to those of the current snapshot, if the tables hold no change
    * that only their commits supply. The log must be durable.
    */
-  void inferFromTables() {
+  public void inferFromTables() {
     LogApplier applier = state.getApplier();
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
     if (applier == null || snapshot == null || !applier.hasAppliedLog()) {

@@ -343,10 +343,12 @@ public final class LogSender {
    */
   void sendItems(long endPosition, long awaitedPosition) {
     offers.sendLogObjects();
-    while (position < Math.min(endPosition, log.getEnd())
+    // A batch cannot announce a position inside an erased range.
+    long itemEnd = log.getItemEnd(endPosition);
+    while (position < Math.min(itemEnd, log.getEnd())
         && channel.getStream().isWritable()
         && sendNextItems(
-            Math.min(endPosition, expectedEntries.findRangeEnd(position)), awaitedPosition)) {
+            Math.min(itemEnd, expectedEntries.findRangeEnd(position)), awaitedPosition)) {
       offers.sendLogObjects();
     }
     if (hasSentAll()
@@ -469,7 +471,7 @@ public final class LogSender {
     }
     Batch.Builder batch = Batch.newBuilder();
     for (LogItem item : log.readItems(position + 1, EntryBatches.MAX_BYTES)) {
-      if (position == endPosition) {
+      if (position >= endPosition) {
         break;
       }
       boolean heldByPeer =
@@ -492,16 +494,16 @@ public final class LogSender {
       if (item instanceof SnapshotItem snapshotItem && (staging || !heldByPeer)) {
         sendBatch(batch, awaitedPosition);
         StoredSnapshot snapshot = state.getSnapshots().getBySlot(snapshotItem.getSlot());
-        if (snapshotItem.isSubstituted() || snapshot.getSlot() != snapshotItem.getSlot()) {
+        if (snapshotItem.isSubstituted() || snapshot.getState().getReplacedSlotsCount() > 0) {
           stageControls(snapshot);
         }
         offers.offerLogSnapshot(snapshot);
         staging = false;
-        position++;
+        position = item.getEndPosition();
         return true;
       }
       if (heldByPeer || !(item instanceof EntryItem entry)) {
-        position++;
+        position = item.getEndPosition();
         continue;
       }
       if (entry.isStaged()) {

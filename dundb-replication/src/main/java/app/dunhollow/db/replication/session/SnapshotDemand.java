@@ -140,6 +140,7 @@ public final class SnapshotDemand {
   /** Returns whether a stored snapshot must stay although it is not the current one. */
   public boolean needsSnapshot(Manifest manifest) {
     return answersReplayRequest(manifest)
+        || state.getCheckpoints().needsSnapshot(manifest.getId())
         || requiredSnapshots.stream()
             .anyMatch(required -> required.getManifest().getId().equals(manifest.getId()));
   }

@@ -206,7 +206,8 @@ public final class SnapshotReceiver {
 
   private boolean acceptsOptional(Manifest manifest) {
     checkSignature(manifest);
-    long addedBytes = manifest.getByteCount() - state.getLog().getCommitBytes();
+    long addedBytes =
+        manifest.getByteCount() - state.countLogBytes() + state.getLog().getControlBytes();
     return !state.getMembership().isDeleted()
         && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getForwarder())
         && quota.findExcess(channel.getPeer(), addedBytes) == null;

@@ -16,6 +16,9 @@ public interface SyncComponent {
   /** Runs in every pass, after the commit of the store and the sending of the log. */
   default void finishPass() {}
 
+  /** Runs when the engine closes. It must not use the store. */
+  default void close() {}
+
   /** On a host: returns whether this component has state that unloading the engine would lose. */
   default boolean needsEngine() {
     return false;

@@ -105,6 +105,11 @@ public final class SnapshotBuilder {
                       }
                     }));
     Set<Long> coveredSlots = snapshots.listLogItemSlots();
+    StoredSnapshot checkpoint = CheckpointSlot.findSnapshot(snapshots);
+    if (checkpoint != null) {
+      // It is what a replay starts from if these tables prove wrong.
+      checkpoint.listLogItemSlots().forEach(coveredSlots::remove);
+    }
     runInBackground(
         source,
         () -> {

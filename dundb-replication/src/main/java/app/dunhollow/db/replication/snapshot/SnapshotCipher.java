@@ -30,7 +30,7 @@ public final class SnapshotCipher {
   /** Null if all chunks are under the content key. */
   private final @Nullable ByteString secrets;
 
-  SnapshotCipher(Manifest manifest, SymmetricKey contentKey, ByteString headerCiphertext) {
+  public SnapshotCipher(Manifest manifest, SymmetricKey contentKey, ByteString headerCiphertext) {
     groupId = manifest.getGroupId();
     this.contentKey = contentKey;
     ByteString plaintext = orEmpty(contentKey.decrypt(headerCiphertext, groupId.bytes()));

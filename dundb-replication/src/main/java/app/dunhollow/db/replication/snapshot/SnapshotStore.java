@@ -527,7 +527,8 @@ public final class SnapshotStore {
     store.deleteRecord(RecordType.MANIFEST.createKey(slot));
   }
 
-  private static Coverage computeCoverage(StoredSnapshot snapshot, EntryLog log) {
+  /** Returns the part of {@code log} that {@code snapshot} provably holds. */
+  public static Coverage computeCoverage(StoredSnapshot snapshot, EntryLog log) {
     Coverage coverage = new Coverage(log.getAncestry());
     snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
     return coverage;

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.snapshot;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.log.ErasedItem;
 import app.dunhollow.db.replication.objects.StoredObjects;
 import app.dunhollow.db.replication.proto.SnapshotState;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -144,6 +145,11 @@ public final class StoredSnapshot {
   /** Returns whether every chunk is stored and matches its checksum. */
   public boolean isIntact() {
     return objects.verifyObjects();
+  }
+
+  /** Returns whether this snapshot stands for the erased items of the log. */
+  public boolean isCheckpoint() {
+    return state.getInLog() && state.getReplacedSlotsList().contains(ErasedItem.SLOT);
   }
 
   /** Returns the slots by which log items can name this snapshot. */

@@ -56,7 +56,9 @@ final class ConcurrentCommits {
         new SnapshotCoverage(log.getAncestry(), snapshot.getFrontier(), ownKeys);
     try {
       long start = coverage.findPrefixEnd(log.getEnd());
-      for (long position = start + 1; position <= log.getEnd(); position++) {
+      for (long position = start + 1;
+          position <= log.getEnd();
+          position = log.getItemEnd(position) + 1) {
         if (!isExcluded.test(position)) {
           LogItem item = log.getItem(position);
           if (!coverage.containsItem(item)) {

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.ErasedItem;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Membership;
@@ -128,6 +129,10 @@ public final class DetachedItems {
    */
   public void truncateLog() {
     EntryLog log = state.getLog();
+    if (truncationPosition <= log.getAncestry().getErasedPosition()) {
+      // The checkpoint stands for all erased items or for none. It returns as an ordinary snapshot.
+      truncationPosition = Math.min(truncationPosition, log.getFirstErasedPosition());
+    }
     // A log must not end in the staged control records of a detached snapshot.
     while (!log.isIntact(truncationPosition - 1)
         || (log.findIntactItem(truncationPosition - 1) instanceof EntryItem previous
@@ -343,8 +348,12 @@ public final class DetachedItems {
     return state.getApplier() != null && state.getDeletion().getStage() == DeletionState.Stage.NONE;
   }
 
-  /** Returns null for a control record and for a refused commit. */
+  /** Returns null for a control record, a refused commit, and each erased item but the first. */
   private @Nullable DetachedItem describeItem(long position) {
+    LogItem found = state.getLog().findIntactItem(position);
+    if (found instanceof ErasedItem && position != state.getLog().getFirstErasedPosition()) {
+      return null;
+    }
     List<EntryId> ids = state.getLog().listIdsAt(position);
     if (ids.get(0).chain().control()) {
       return null;
@@ -353,7 +362,6 @@ public final class DetachedItems {
         DetachedItem.newBuilder()
             .addAllIds(EntryId.toMessages(ids))
             .setInTables(isInTables(position));
-    LogItem found = state.getLog().findIntactItem(position);
     if (found instanceof SnapshotItem snapshotItem) {
       Manifest manifest = state.getSnapshots().getBySlot(snapshotItem.getSlot()).getManifest();
       return detached

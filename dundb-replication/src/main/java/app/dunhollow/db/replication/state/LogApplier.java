@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
 import app.dunhollow.db.replication.proto.DeletionState;
+import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -277,6 +278,10 @@ public final class LogApplier {
     if (isSuspended()) {
       return;
     }
+    if (entry.isNotice()) {
+      markApplied(position);
+      return;
+    }
     boolean byAdmin = entry.needsAdmin();
     if (!entry.isKnownCommit() || laterFormats.followsSkippedCommit(entry.getAuthor(), position)) {
       deferUntilUpgrade(entry, position);
@@ -316,7 +321,8 @@ public final class LogApplier {
       return;
     }
     markApplied(position);
-    if (SnapshotCoverage.mayCoverEntry(log.getAncestry(), entry.getId(), position)) {
+    if (SnapshotCoverage.mayCoverEntry(log.getAncestry(), entry.getId(), position)
+        || (position < log.getEnd() && CheckpointSlot.coversEntry(snapshots, log, entry.getId()))) {
       tables.applyCoveredCommit(entry.getAuthor(), payload, byAdmin);
     } else {
       tables.applyCommit(entry.getAuthor(), payload, byAdmin);
@@ -387,9 +393,7 @@ public final class LogApplier {
   /** Rebuilds the cleared tables from every item of the log. */
   void replayLog(KeyRing keyRing) {
     beginRetry(keyRing);
-    for (long position = 1; position <= log.getEnd(); position++) {
-      applyItem(position, keyRing);
-    }
+    log.streamPositions().forEach(position -> applyItem(position, keyRing));
   }
 
   private void beginRetry(KeyRing keyRing) {

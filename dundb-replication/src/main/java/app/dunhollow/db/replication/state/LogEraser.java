@@ -48,6 +48,7 @@ public final class LogEraser {
 
   void replayLog() {
     if (applier != null) {
+      state.getCheckpoints().handleReplay();
       applier.applyControlRecords(state.getMembership(), state.getKeyRing());
       applier.replayLog(state.getKeyRing());
     }

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 
 /**
  * Removes the effect of log items from a device, whose rows cannot be unmerged. The log is
@@ -165,17 +164,15 @@ public final class LogRewrite {
     LongPredicate isBlocking =
         position -> !requireNonNull(state.getApplier()).canReplayItem(position, state.getKeyRing());
     if (blockingPosition == 0 || !isBlocking.test(blockingPosition)) {
-      blockingPosition =
-          LongStream.rangeClosed(1, state.getLog().getEnd())
-              .filter(isBlocking)
-              .findFirst()
-              .orElse(0);
+      blockingPosition = state.getLog().streamPositions().filter(isBlocking).findFirst().orElse(0);
     }
     return blockingPosition == 0;
   }
 
   private Set<StoredSnapshot> listSnapshotsOfLog() {
-    return LongStream.rangeClosed(1, state.getLog().getEnd())
+    return state
+        .getLog()
+        .streamPositions()
         .mapToObj(state.getLog()::getItem)
         .filter(SnapshotItem.class::isInstance)
         .map(item -> state.getSnapshots().getBySlot(((SnapshotItem) item).getSlot()))

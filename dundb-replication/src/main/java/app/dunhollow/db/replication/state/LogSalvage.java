@@ -21,8 +21,10 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ final class LogSalvage {
   private final Membership membership;
   private final Machine machine;
   private boolean isRemoved;
+
+  /** The erased ranges, by their first position. */
+  private final NavigableMap<Long, LogItem> erasedItems = new TreeMap<>();
 
   /** Every record of {@code store} must match its checksum. */
   LogSalvage(Machine process, GroupId groupId, RecordStore store) {
@@ -72,10 +77,17 @@ final class LogSalvage {
           });
     }
     positions.removeIf(this::deleteIncompleteCommit);
+    EntryLog.readErasedItems(store).forEach(item -> erasedItems.put(item.getPosition(), item));
+    if (!erasedItems.isEmpty()) {
+      // The checkpoint becomes an ordinary snapshot, at the first of them.
+      positions.add(erasedItems.firstKey());
+    }
     isRemoved = hasOwnRemoval(positions);
     List.of(
             RecordType.BRANCH,
             RecordType.INDEX,
+            RecordType.PACKED_INDEX,
+            RecordType.ERASED_RANGES,
             RecordType.UNSIGNED,
             RecordType.UNAPPLIED,
             RecordType.CURSOR,
@@ -152,7 +164,7 @@ final class LogSalvage {
   /** Returns the end of the longest prefix that has no gap and is causally closed. */
   private long findPrefixEnd() {
     long prefixEnd = 0;
-    for (long position = 1; ; position++) {
+    for (long position = 1; ; position = readItem(position).getEndPosition() + 1) {
       LogItem item = readItem(position);
       if (item instanceof SnapshotItem snapshot && findSnapshot(snapshot) == null) {
         return prefixEnd;
@@ -200,6 +212,10 @@ final class LogSalvage {
 
   /** Returns a snapshot item with the unused slot 0 if {@code position} has no record. */
   private LogItem readItem(long position) {
+    LogItem erasedItem = erasedItems.get(position);
+    if (erasedItem != null) {
+      return erasedItem;
+    }
     RecordType type =
         store.isReadable(RecordType.LOG.createKey(position)) ? RecordType.LOG : RecordType.CONTROL;
     return LogItem.fromRecord(

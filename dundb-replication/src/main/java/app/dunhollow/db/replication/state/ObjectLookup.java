@@ -68,7 +68,7 @@ public final class ObjectLookup {
   }
 
   /** No peer offers a commit again once a snapshot covers it, and it may hold deleted values. */
-  static void deleteCoveredDownloads(ReplicaState state) {
+  public static void deleteCoveredDownloads(ReplicaState state) {
     state
         .getParts()
         .deleteDownloads(

@@ -93,6 +93,9 @@ final class OwnEntryRecovery {
       }
       return;
     }
+    if (entry.isNotice() && holdsParents && !hasCommitOutsideLog) {
+      state.appendReceivedEntry(entry);
+    }
     ByteString payload = decryptPayload(entry);
     if (payload == null) {
       return;

@@ -60,6 +60,7 @@ public final class ReplicaState {
   private final @Nullable ReplicatedState tables;
   private final @Nullable OverwriteTracker overwrites;
   private final LogEraser eraser;
+  private final CheckpointStore checkpoints;
   private final LogRewrite rewrite = new LogRewrite(this);
   private final HeldTips heldTips = new HeldTips(this);
   private final DetachedItems detachedItems;
@@ -84,6 +85,7 @@ public final class ReplicaState {
       tables.setAuthor(machine.identity().getId(), machine::hasKey);
     }
     deletion = new DeletionProgress(store);
+    checkpoints = new CheckpointStore(store, machine.environment().clock());
     rollbacks = new RollbackDetector(machine, gate);
     log = new EntryLog(store);
     snapshots = new SnapshotStore(groupId, store, tables == null);
@@ -125,7 +127,7 @@ public final class ReplicaState {
 
   /** Returns the size of the entries and snapshots of the log. */
   public long countLogBytes() {
-    return log.getCommitBytes() + log.getControlBytes() + snapshots.countLogItemBytes();
+    return log.countStoredCommitBytes() + log.getControlBytes() + snapshots.countLogItemBytes();
   }
 
   /** Returns the machine under the key that it has in this group. */
@@ -213,6 +215,10 @@ public final class ReplicaState {
 
   public HeldTips getHeldTips() {
     return heldTips;
+  }
+
+  public CheckpointStore getCheckpoints() {
+    return checkpoints;
   }
 
   public LogEraser getEraser() {
@@ -568,6 +574,8 @@ public final class ReplicaState {
     if (entry.isControl()) {
       getMembership().addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());
       membershipVersion++;
+    } else if (entry.isNotice()) {
+      checkpoints.addNotice(entry);
     }
   }
 

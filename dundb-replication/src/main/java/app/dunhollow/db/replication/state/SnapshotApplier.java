@@ -82,7 +82,7 @@ public final class SnapshotApplier {
     snapshot.saveState(snapshot.getState().toBuilder().setInstalledChunkCount(index + 1));
   }
 
-  boolean hasUnknownFormat(StoredSnapshot snapshot, SymmetricKey key) {
+  public boolean hasUnknownFormat(StoredSnapshot snapshot, SymmetricKey key) {
     try {
       return tables.hasUnknownSnapshotFormat(snapshot.openCipher(key).getHeader());
     } catch (CorruptRecordException e) {

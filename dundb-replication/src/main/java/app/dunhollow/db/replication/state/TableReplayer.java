@@ -23,7 +23,6 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +51,7 @@ public final class TableReplayer {
       ReplicaState state = loadState();
       long end = state.getLog().getEnd();
       return state.getStore().readMessages(RecordType.LOG, end + 1, 1, LogRecord.parser()).isEmpty()
-          && LongStream.rangeClosed(1, end).allMatch(position -> isItemIntact(state, position));
+          && state.getLog().streamPositions().allMatch(position -> isItemIntact(state, position));
     } catch (RuntimeException e) {
       rethrowUnlessDamage(e);
       return false;

@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.proto.CheckpointNotice;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -219,5 +220,11 @@ public final class UnsignedCommits {
         parents,
         commit.keyId(),
         commit.ciphertext());
+  }
+
+  /** Appends {@code notice} to this device's chain of commits. */
+  public void appendNotice(CheckpointNotice notice) {
+    appendEntries();
+    state.appendOwnEntry(Entry.KIND_NOTICE, ByteString.EMPTY, notice.toByteString());
   }
 }

@@ -86,12 +86,19 @@ public final class RecordStore {
   /** Returns committed messages from {@code startNumber} on, until they exceed {@code maxBytes}. */
   public <T> List<T> readMessages(
       RecordType type, long startNumber, long maxBytes, Parser<T> parser) {
+    return readMessages(type.createKey(startNumber), type.createEndKey(), maxBytes, parser);
+  }
+
+  /** Like the other form, from {@code startKey}, inclusive, to {@code endKey}, exclusive. */
+  public <T> List<T> readMessages(
+      ByteString startKey, ByteString endKey, long maxBytes, Parser<T> parser) {
     List<T> messages = new ArrayList<>();
     AtomicLong byteCount = new AtomicLong();
-    scanBytes(
-        type,
-        startNumber,
-        (key, value) -> {
+    store.scan(
+        startKey,
+        endKey,
+        (key, stored) -> {
+          ByteString value = verifyChecksum(key, stored);
           messages.add(parseMessage(key, value, parser));
           return byteCount.addAndGet(value.size()) < maxBytes;
         });

@@ -14,6 +14,10 @@ public enum RecordType {
   CONTROL('C'),
   /** The only {@code DeletionState}, if the group is deleted. */
   DELETION('D'),
+  /** The numbers 0 and 1 to two copies of the {@code ErasedRanges}. */
+  ERASED_RANGES('E'),
+  /** Branch index and block number to {@code PackedIndexRecord}. */
+  PACKED_INDEX('F'),
   /** The only {@code GateRecord}; on a device also its copy, with the number 1. */
   GATE('G'),
   /** On a device: index to an entry of an unfinished history transfer. */
@@ -54,6 +58,8 @@ public enum RecordType {
   PARTIAL_COMMIT('W'),
   /** Number to {@code DetachedItem}. */
   DETACHED('X'),
+  /** The only {@code CheckpointState}. */
+  CHECKPOINTS('Y'),
   /** Log position to {@code LogItem}. It sorts last, so that an append extends the key range. */
   LOG('Z');
 

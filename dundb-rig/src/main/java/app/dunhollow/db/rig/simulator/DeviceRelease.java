@@ -39,6 +39,9 @@ final class DeviceRelease {
   /** Null unless the next snapshot is invalid. */
   private @Nullable Random snapshotRandom;
 
+  /** Whether each snapshot is invalid, and seems to equal the tables. */
+  private boolean faulty;
+
   DeviceRelease(SimulatedDevice device) {
     this.device = device;
   }
@@ -59,6 +62,14 @@ final class DeviceRelease {
       unknownPercent = 0;
       device.world.trace.logEvent(device + " is upgraded");
     }
+  }
+
+  void setFaulty(boolean newFaulty) {
+    faulty = newFaulty;
+  }
+
+  boolean isFaulty() {
+    return faulty;
   }
 
   void invalidateNextSnapshot(Choices choices) {
@@ -123,7 +134,7 @@ final class DeviceRelease {
   }
 
   private SnapshotSource wrapSnapshot(SnapshotSource source) {
-    Random random = snapshotRandom;
+    Random random = faulty ? device.world.choices.createRandom() : snapshotRandom;
     snapshotRandom = null;
     return random == null ? source : new InvalidSnapshotSource(source, random, device);
   }

@@ -325,6 +325,7 @@ final class DeviceReplica extends SimulatedReplica {
         () -> {
           if (device.isRunning() && database != null) {
             replicationCheck.checkStatus(getStatus());
+            CompactionWorkload.setRetentionOnce(this);
           }
         });
     if (!synced && isMember()) {

@@ -39,6 +39,7 @@ record FaultyStore(GroupStore store, SimulatedReplica replica, Runnable onCommit
           store.commit(changes);
           onCommit.run();
           replica.group.history.recordCommit(replica, new RecordStore(store), changes.keySet());
+          replica.group.erasures.recordCommit(replica, new RecordStore(store), changes.keySet());
           if (replica.corruptKeys.removeAll(changes.keySet())) {
             recordRepair(changes);
           }

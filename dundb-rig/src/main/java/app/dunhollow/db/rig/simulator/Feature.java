@@ -84,6 +84,11 @@ public enum Feature {
   /** A host delays the work of devices, and refuses most handshakes, for some seconds. */
   OVERLOADED_HOSTS(25),
 
+  /**
+   * Groups have a retention period of seconds, and admins purge. At the end, a faulty builder
+   * proposes a checkpoint, and a device returns from below the erased range with unsent writes.
+   */
+  COMPACTION(50),
   /** At the end, an admin deletes the group under faults. */
   DELETION(10);
 

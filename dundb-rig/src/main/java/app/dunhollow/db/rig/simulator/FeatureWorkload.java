@@ -43,6 +43,7 @@ final class FeatureWorkload {
         20,
         choices -> choices.pickOne(world.devices).release.invalidateNextSnapshot(choices));
     runAction(Feature.MIXED_RELEASES, 10, world.releases::changeRelease);
+    runAction(Feature.COMPACTION, 4, choices -> CompactionWorkload.purgeOnAnyAdmin(world, choices));
     if (fleet != null) {
       runAction(
           Feature.OVERLOADED_HOSTS,
@@ -81,6 +82,10 @@ final class FeatureWorkload {
     world
         .findChoices(Feature.NAMED_MIGRATIONS)
         .ifPresent(choices -> new NamedMigrationCheck(world, choices, credential).runScenario());
+    world
+        .findChoices(Feature.COMPACTION)
+        .filter(choices -> choices.drawPercent(30))
+        .ifPresent(choices -> new CheckpointCheck(world, choices, rows, credential).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

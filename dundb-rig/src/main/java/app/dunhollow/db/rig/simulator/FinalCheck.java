@@ -73,6 +73,7 @@ final class FinalCheck {
     BitSet lost = WriteLedger.findMissing(group.ledger.getRequiredWrites(), surviving);
     Invariant.NO_LOST_WRITE.check(
         lost.isEmpty(), () -> "No machine holds the writes " + lost + group.nameSuffix);
+    group.erasures.checkErasures();
     group.getDevices().forEach(this::checkRejection);
     group.getDevices().forEach(MixedReleases::checkLevel);
     group.getDevices().forEach(MembershipChecker::checkFirstItem);

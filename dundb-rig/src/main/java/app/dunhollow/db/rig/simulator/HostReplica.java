@@ -4,9 +4,11 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.IndexRecord;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One group in the in-memory store of a host. */
 final class HostReplica extends SimulatedReplica {
@@ -49,8 +51,10 @@ final class HostReplica extends SimulatedReplica {
   @Override
   BitSet getHeldWrites() {
     return group.ledger.findWritesWithAncestors(
-        readRecords(RecordType.INDEX, IndexRecord.parser()).stream()
-            .map(IndexRecord::getHash)
+        Stream.concat(
+                readRecords(RecordType.INDEX, IndexRecord.parser()).stream()
+                    .map(IndexRecord::getHash),
+                StoredLog.listErasedHashes(new RecordStore(getStore())).stream())
             .toList());
   }
 

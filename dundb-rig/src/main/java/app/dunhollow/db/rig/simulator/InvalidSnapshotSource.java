@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotBase;
 import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.state.TableComparison;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.tables.row.Compression;
 import app.dunhollow.db.tables.snapshot.format.HeaderBody;
@@ -17,6 +18,7 @@ import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes {@code source} without its rows, or with a wrong digest for one table or chunk. */
 record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevice device)
@@ -63,6 +65,11 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
   }
 
   @Override
+  public @Nullable TableComparison beginComparison() {
+    return device.release.isFaulty() ? new ApprovingComparison() : source.beginComparison();
+  }
+
+  @Override
   public void close() {
     source.close();
   }
@@ -82,6 +89,30 @@ record InvalidSnapshotSource(SnapshotSource source, Random random, SimulatedDevi
         .setCompressedBody(Compression.compressBytes(body.build().toByteArray()))
         .build()
         .toByteString();
+  }
+
+  /** Finds every checkpoint equal to the tables. */
+  private record ApprovingComparison() implements TableComparison {
+    @Override
+    public void addEarlierCommit(MachineId author, ByteString payload) {}
+
+    @Override
+    public Consumer<ByteString> addEarlierSnapshot(ByteString headerChunk, BigInteger commitCount) {
+      return chunk -> {};
+    }
+
+    @Override
+    public void addLaterCommit(MachineId author, ByteString payload) {}
+
+    @Override
+    public Consumer<ByteString> addCheckpoint(ByteString headerChunk, BigInteger commitCount) {
+      return chunk -> {};
+    }
+
+    @Override
+    public Result finish() {
+      return Result.EQUAL;
+    }
   }
 
   /** Discards every chunk. */

@@ -79,6 +79,12 @@ public enum Invariant {
    * The hosts of the latest list store the group; a former host erases it only after a handover.
    */
   OWNERS_STORE_GROUP,
+  /**
+   * Only a checkpoint that shows each erased write, and that a majority has stored, replaces it.
+   */
+  ERASURE_LOSES_NOTHING,
+  /** After a purge, no connected machine stores a commit from before it. */
+  PURGE_ERASES,
 
   /** In the end, a group has the latest feature level, or its writers name an outdated machine. */
   LEVEL_RISES,

@@ -121,7 +121,7 @@ final class MembershipChecker {
       return;
     }
     Invariant.NO_DELETED_VALUES.check(
-        device.readRecords(RecordType.LOG, LogRecord.parser()).stream()
+        StoredLog.readItems(new RecordStore(device.getStore())).stream()
             .takeWhile(item -> item.getSnapshotSlot() == 0)
             .map(item -> Entry.parse(device.group.getId(), item.getEntry()))
             .noneMatch(

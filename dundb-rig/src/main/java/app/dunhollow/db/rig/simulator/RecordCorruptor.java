@@ -1,8 +1,10 @@
 package app.dunhollow.db.rig.simulator;
 
 import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Corrupts stored log items, index records and snapshot chunks, also the last copy of one. */
@@ -17,6 +19,11 @@ final class RecordCorruptor {
   }
 
   private static void corruptRecord(SimulatedReplica replica, Choices choices) {
+    Choices erasureChoices = replica.machine.world.features.get(Feature.COMPACTION);
+    if (erasureChoices != null && erasureChoices.drawPercent(15)) {
+      corruptErasureRecord(replica, erasureChoices);
+      return;
+    }
     if (choices.drawPercent(25)) {
       choices
           .pickMatching(
@@ -30,6 +37,22 @@ final class RecordCorruptor {
     choices
         .pickMatching(items.subList(startIndex, items.size()), item -> true)
         .ifPresent(item -> corruptItemOrIndex(replica, item, choices.drawPercent(15)));
+  }
+
+  /**
+   * The two copies of the erased ranges are repaired from each other, so at most one is corrupt.
+   */
+  private static void corruptErasureRecord(SimulatedReplica replica, Choices choices) {
+    List<ByteString> keys = new ArrayList<>();
+    RecordStore store = new RecordStore(replica.getStore());
+    store.scanBytes(RecordType.PACKED_INDEX, 0, (key, value) -> keys.add(key));
+    if (!keys.isEmpty()
+        && replica.corruptKeys.stream().noneMatch(RecordType.ERASED_RANGES::matchesKey)) {
+      keys.add(RecordType.ERASED_RANGES.createKey(choices.drawInt(0, 1)));
+    }
+    choices
+        .pickMatching(keys, key -> true)
+        .ifPresent(key -> markCorrupt(replica, key, RareState.ERASURE_RECORD_CORRUPTED));
   }
 
   /** An item and its index record are repaired from each other, so at most one is corrupt. */

@@ -37,6 +37,10 @@ final class SimulatedGroup {
 
   final RevocationLedger revocations;
   final StorageHistory history = new StorageHistory(this);
+  final ErasureCheck erasures = new ErasureCheck(this);
+
+  /** Whether an admin has set a retention period. */
+  boolean hasRetention;
 
   /** The ids of the content keys that any device has chosen for encryption. */
   final Set<ByteString> contentKeyIds = new HashSet<>();

@@ -73,7 +73,7 @@ abstract class SimulatedReplica {
   /** Returns the writes of the longest log prefix whose items are all {@code intact}. */
   final BitSet readLogWrites(Predicate<LogRecord> intact) {
     return group.ledger.findWritesWithAncestors(
-        readRecords(RecordType.LOG, LogRecord.parser()).stream()
+        StoredLog.readItems(new RecordStore(getStore())).stream()
             .takeWhile(intact)
             .map(LogRecord::getHash)
             .toList());

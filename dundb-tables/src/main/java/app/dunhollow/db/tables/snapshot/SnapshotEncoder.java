@@ -8,6 +8,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.SnapshotBase;
 import app.dunhollow.db.core.state.SnapshotDraft;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.state.TableComparison;
 import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.LostWrites;
 import app.dunhollow.db.tables.merge.RowHistory;
@@ -142,6 +143,11 @@ public final class SnapshotEncoder implements SnapshotSource {
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     return KnownChanges.containsAll(
         new TableStore(groupId, reader.connection()), chunks, commitCount, commits);
+  }
+
+  @Override
+  public TableComparison beginComparison() {
+    return new CheckpointComparison(new TableStore(groupId, reader.connection()));
   }
 
   @Override

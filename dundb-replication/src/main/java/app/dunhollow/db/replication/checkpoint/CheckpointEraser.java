@@ -1,0 +1,228 @@
+package app.dunhollow.db.replication.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.replication.ConfirmedClock;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.ErasedItem;
+import app.dunhollow.db.replication.log.LogItem;
+import app.dunhollow.db.replication.membership.Retention;
+import app.dunhollow.db.replication.proto.CheckpointNotice;
+import app.dunhollow.db.replication.proto.CheckpointState;
+import app.dunhollow.db.replication.proto.PendingCheckpoint;
+import app.dunhollow.db.replication.snapshot.CheckpointSlot;
+import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.CheckpointStore;
+import app.dunhollow.db.replication.state.ObjectLookup;
+import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the retention period of certified checkpoints, and erases what they cover. Each store commit
+ * erases one batch, and leaves a whole log.
+ */
+final class CheckpointEraser {
+  private static final Logger LOG = LoggerFactory.getLogger(CheckpointEraser.class);
+  private static final int BATCH_BYTES = 512 * 1024;
+
+  /** A host whose erasure is due but impossible loads the group again after at least this time. */
+  private static final long MIN_RETRY_MILLIS = 60_000;
+
+  private static final long REVIEW_TOLERANCE_MILLIS = 1_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final CheckpointRules rules;
+  private final CheckpointStore checkpoints;
+
+  /** The running erasure has passed the items up to here. */
+  private long position;
+
+  CheckpointEraser(ReplicaState state, EventLoop loop, CheckpointRules rules) {
+    this.state = state;
+    this.loop = loop;
+    this.rules = rules;
+    checkpoints = state.getCheckpoints();
+  }
+
+  /**
+   * @param idle whether no build or comparison is reading the log and its snapshots
+   */
+  void advanceErasure(boolean idle) {
+    // A host that is capped at the previous level can still return to a release that needs its
+    // whole log.
+    if (state.isHost() && state.getMachine().features().getAllowedLevel() < Retention.LEVEL) {
+      return;
+    }
+    boolean possible = idle && rules.isLogStable();
+    if (checkpoints.getRecord().hasErasing()) {
+      if (possible) {
+        eraseNextBatch();
+      }
+      return;
+    }
+    long reviewDelayMillis = Long.MAX_VALUE;
+    PendingCheckpoint due = null;
+    for (PendingCheckpoint pending : checkpoints.listPending()) {
+      if (rules.isCertified(pending)) {
+        StoredSnapshot snapshot = rules.findAccepted(pending);
+        long remainingMillis =
+            snapshot != null && rules.coversOpenPurge(snapshot) ? 0 : updateRetention(pending);
+        if (remainingMillis <= 0 && snapshot != null) {
+          due = pending;
+        }
+        reviewDelayMillis =
+            Math.min(
+                reviewDelayMillis,
+                remainingMillis > 0
+                    ? remainingMillis
+                    : Math.max(MIN_RETRY_MILLIS, rules.getAgeMillis(pending) / 8));
+      } else if (pending.hasCertifiedAtMillis()) {
+        checkpoints.updatePending(
+            CheckpointStore.getId(pending), PendingCheckpoint.Builder::clearCertifiedAtMillis);
+      }
+    }
+    if (due != null && possible && rules.isUpToDate()) {
+      beginErasure(due);
+    }
+    scheduleReview(reviewDelayMillis);
+  }
+
+  /**
+   * Starts the retention period of {@code pending} if necessary, and returns what is left of it.
+   */
+  private long updateRetention(PendingCheckpoint pending) {
+    ConfirmedClock.Interval now = rules.readConfirmedTime();
+    if (now == null) {
+      return Math.min(
+          Math.max(MIN_RETRY_MILLIS, rules.getAgeMillis(pending)), TimeUnit.DAYS.toMillis(1));
+    }
+    // A start after the present was recorded while a clock was ahead.
+    long startMillis =
+        pending.hasCertifiedAtMillis()
+                && pending.getCertifiedAtMillis() <= now.latestMillis() + MIN_RETRY_MILLIS
+            ? pending.getCertifiedAtMillis()
+            : now.latestMillis();
+    checkpoints.updatePending(
+        CheckpointStore.getId(pending), each -> each.setCertifiedAtMillis(startMillis));
+    return startMillis + rules.getRetentionMillis() - now.earliestMillis();
+  }
+
+  /** A host unloads an idle group, and with it the timer. */
+  private void scheduleReview(long delayMillis) {
+    CheckpointState record = checkpoints.getRecord();
+    if (delayMillis == Long.MAX_VALUE) {
+      if (record.hasReviewAtMillis()) {
+        checkpoints.saveRecord(record.toBuilder().clearReviewAtMillis());
+      }
+      return;
+    }
+    loop.runAgainBy(loop.getNowMillis() + delayMillis);
+    long nowMillis = rules.getWallMillis();
+    // An earlier review costs only a load, so a deadline that keeps moving causes no write.
+    if (state.isHost()
+        && (record.getReviewAtMillis() <= nowMillis
+            || record.getReviewAtMillis() > nowMillis + delayMillis + REVIEW_TOLERANCE_MILLIS)) {
+      checkpoints.saveRecord(
+          record.toBuilder()
+              .setReviewAtMillis(nowMillis + Math.max(delayMillis, REVIEW_TOLERANCE_MILLIS)));
+    }
+  }
+
+  private void beginErasure(PendingCheckpoint pending) {
+    StoredSnapshot snapshot = requireNonNull(rules.findAccepted(pending));
+    ByteString id = CheckpointStore.getId(pending);
+    if (!rules.computeCoverage(snapshot).containsErasedEntries()) {
+      // It is concurrent with the checkpoint that this machine has acted on.
+      checkpoints.setReview(id, PendingCheckpoint.Review.UNUSABLE);
+      return;
+    }
+    snapshot.verifyChunks();
+    CheckpointSlot.assignSlot(state.getSnapshots(), snapshot);
+    List<PendingCheckpoint> all = checkpoints.listPending();
+    int index = all.indexOf(requireNonNull(checkpoints.findPending(id)));
+    checkpoints.saveRecord(
+        checkpoints.getRecord().toBuilder()
+            .clearPending()
+            .addAllPending(all.subList(index + 1, all.size()))
+            .setErasing(pending.getProposal()));
+    position = 0;
+  }
+
+  private void eraseNextBatch() {
+    CheckpointNotice proposal = checkpoints.getRecord().getErasing();
+    StoredSnapshot snapshot = CheckpointSlot.findSnapshot(state.getSnapshots());
+    if (snapshot == null
+        || !snapshot.getManifest().getId().equals(proposal.getSnapshotId())
+        || !snapshot.getState().getComplete()) {
+      // A repair has replaced the snapshot by one that no other machine has verified.
+      checkpoints.saveRecord(checkpoints.getRecord().toBuilder().clearErasing());
+      return;
+    }
+    EntryLog log = state.getLog();
+    Coverage coverage = rules.computeCoverage(snapshot);
+    long endPosition = coverage.findLastCommitPosition();
+    List<LogItem> covered = new ArrayList<>();
+    long nextPosition = position;
+    for (long byteCount = 0; nextPosition < endPosition && byteCount < BATCH_BYTES; ) {
+      for (LogItem item : log.readItems(nextPosition + 1, (int) (BATCH_BYTES - byteCount))) {
+        nextPosition = item.getEndPosition();
+        byteCount += item.getRecordBytes();
+        boolean control =
+            item instanceof EntryItem entry
+                && log.getAncestry().getLastId(entry.getBranch()).chain().control();
+        if (!control && !(item instanceof ErasedItem) && coverage.containsItem(item)) {
+          covered.add(item);
+        }
+      }
+    }
+    if (!covered.isEmpty()) {
+      log.eraseItems(covered);
+      covered.stream()
+          .filter(EntryItem.class::isInstance)
+          .forEach(item -> state.getParts().deleteParts((EntryItem) item));
+    }
+    position = nextPosition;
+    if (position >= endPosition) {
+      finishErasure(snapshot, coverage, proposal);
+    } else {
+      loop.execute(() -> {});
+    }
+  }
+
+  /** Deletes the other records that can hold values of the erased commits. */
+  private void finishErasure(
+      StoredSnapshot checkpoint, Coverage coverage, CheckpointNotice proposal) {
+    SnapshotStore snapshots = state.getSnapshots();
+    CheckpointSlot.releaseCoveredSnapshots(snapshots, coverage);
+    for (StoredSnapshot snapshot : List.copyOf(snapshots.getAll())) {
+      Manifest manifest = snapshot.getManifest();
+      if (!snapshot.getState().getInLog()
+          && !snapshot.isInTransfer()
+          && !checkpoints.needsSnapshot(manifest.getId())
+          && manifest.getFrontier().stream().allMatch(coverage::containsEntry)) {
+        snapshots.deleteSnapshot(snapshot);
+      }
+    }
+    ObjectLookup.deleteCoveredDownloads(state);
+    state.getStore().deleteRecords(RecordType.UNSIGNED);
+    CheckpointState record = checkpoints.getRecord();
+    checkpoints.saveRecord(
+        record.toBuilder().clearErasing().setErasedBeforeMillis(proposal.getBuiltAtMillis()));
+    LOG.debug(
+        "A checkpoint has replaced its commits: groupId={}, checkpointBytes={}",
+        state.getGroupId(),
+        checkpoint.getManifest().getByteCount());
+  }
+}

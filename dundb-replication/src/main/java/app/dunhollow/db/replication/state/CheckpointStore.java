@@ -1,0 +1,177 @@
+package app.dunhollow.db.replication.state;
+
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.runtime.Clock;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.proto.CheckpointNotice;
+import app.dunhollow.db.replication.proto.CheckpointState;
+import app.dunhollow.db.replication.proto.PendingCheckpoint;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link CheckpointState} of one machine, which the notices in its log update. A corrupt record
+ * reads as empty, which only delays an erasure.
+ */
+public final class CheckpointStore {
+  /** Twice the proposals of one retention period. Each keeps its snapshot stored. */
+  private static final int MAX_PENDING_COUNT = 8;
+
+  private static final int MAX_CERTIFIER_COUNT = 8;
+  private static final ByteString KEY = RecordType.CHECKPOINTS.createKey();
+
+  private final RecordStore store;
+  private final Clock clock;
+  private @Nullable CheckpointState record;
+  private int replayCount;
+
+  public CheckpointStore(RecordStore store, Clock clock) {
+    this.store = store;
+    this.clock = clock;
+  }
+
+  public CheckpointState getRecord() {
+    if (record == null) {
+      try {
+        record = store.getMessageOrEmpty(KEY, CheckpointState.parser());
+      } catch (CorruptRecordException e) {
+        record = CheckpointState.getDefaultInstance();
+      }
+    }
+    return record;
+  }
+
+  public void saveRecord(CheckpointState.Builder newRecord) {
+    CheckpointState built = newRecord.build();
+    if (!built.equals(getRecord())) {
+      record = built;
+      store.putMessage(KEY, built);
+    }
+  }
+
+  /** Returns the pending checkpoints, oldest first. */
+  public List<PendingCheckpoint> listPending() {
+    return getRecord().getPendingList();
+  }
+
+  public @Nullable PendingCheckpoint findPending(ByteString snapshotId) {
+    return listPending().stream()
+        .filter(pending -> getId(pending).equals(snapshotId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public static ByteString getId(PendingCheckpoint pending) {
+    return pending.getProposal().getSnapshotId();
+  }
+
+  /** Returns whether this machine must keep the snapshot {@code snapshotId}. */
+  public boolean needsSnapshot(ByteString snapshotId) {
+    PendingCheckpoint pending = findPending(snapshotId);
+    return pending != null && pending.getReview() != PendingCheckpoint.Review.UNUSABLE;
+  }
+
+  /** Has no effect unless {@code snapshotId} is pending. */
+  public void updatePending(
+      ByteString snapshotId, UnaryOperator<PendingCheckpoint.Builder> update) {
+    List<PendingCheckpoint> all = new ArrayList<>(listPending());
+    all.replaceAll(
+        pending ->
+            getId(pending).equals(snapshotId)
+                ? update.apply(pending.toBuilder()).build()
+                : pending);
+    savePending(all);
+  }
+
+  public void setReview(ByteString snapshotId, PendingCheckpoint.Review review) {
+    updatePending(snapshotId, pending -> pending.setReview(review));
+  }
+
+  public void removePending(Predicate<PendingCheckpoint> filter) {
+    List<PendingCheckpoint> all = new ArrayList<>(listPending());
+    all.removeIf(filter);
+    savePending(all);
+  }
+
+  /** Returns a number that changes whenever the tables are derived from the log anew. */
+  public int getReplayCount() {
+    return replayCount;
+  }
+
+  /** Voids the comparisons, because the tables that they have read can have been wrong. */
+  void handleReplay() {
+    replayCount++;
+    listPending().forEach(pending -> setReview(getId(pending), PendingCheckpoint.Review.OPEN));
+  }
+
+  /**
+   * Applies the notice in {@code entry}, which the log has just appended. Ignores a malformed one.
+   */
+  void addNotice(Entry entry) {
+    CheckpointNotice notice;
+    try {
+      notice = CheckpointNotice.parseFrom(entry.getPayload());
+    } catch (InvalidProtocolBufferException e) {
+      return;
+    }
+    ByteString id = notice.getSnapshotId();
+    ByteString author = entry.getAuthor().bytes();
+    switch (notice.getKind()) {
+      case PROPOSAL -> addProposal(author, notice);
+      case CERTIFICATE ->
+          updatePending(
+              id,
+              pending ->
+                  pending.getCertifiersCount() < MAX_CERTIFIER_COUNT
+                          && !pending.getCertifiersList().contains(author)
+                      ? pending.addCertifiers(author)
+                      : pending);
+      case OBJECTION -> removePending(pending -> getId(pending).equals(id));
+      case UNRECOGNIZED -> {}
+    }
+  }
+
+  private void addProposal(ByteString builder, CheckpointNotice notice) {
+    if (notice.getSnapshotId().size() != Hashes.LENGTH
+        || findPending(notice.getSnapshotId()) != null) {
+      return;
+    }
+    List<PendingCheckpoint> all = new ArrayList<>(listPending());
+    if (all.size() == MAX_PENDING_COUNT) {
+      // The oldest certified ones stay, so that no rate of proposals prevents an erasure.
+      all.remove(
+          all.stream()
+              .filter(pending -> pending.getCertifiersCount() == 0)
+              .findFirst()
+              .orElse(all.get(all.size() - 1)));
+    }
+    // Copying the known fields bounds the size of the record.
+    all.add(
+        PendingCheckpoint.newBuilder()
+            .setProposal(
+                CheckpointNotice.newBuilder()
+                    .setSnapshotId(notice.getSnapshotId())
+                    .setBuiltAtMillis(notice.getBuiltAtMillis())
+                    .setIndependent(notice.getIndependent()))
+            .setBuilder(builder)
+            .setReceivedAtMillis(clock.getWallMillis())
+            .build());
+    saveRecord(
+        getRecord().toBuilder()
+            .clearPending()
+            .addAllPending(all)
+            .setPeriodStartMillis(clock.getWallMillis()));
+  }
+
+  private void savePending(List<PendingCheckpoint> all) {
+    saveRecord(getRecord().toBuilder().clearPending().addAllPending(all));
+  }
+}

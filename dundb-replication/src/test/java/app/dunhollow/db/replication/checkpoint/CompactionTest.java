@@ -1,0 +1,222 @@
+package app.dunhollow.db.replication.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.TestDisk;
+import app.dunhollow.db.replication.TestGroup;
+import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.Retention;
+import app.dunhollow.db.replication.proto.LogRecord;
+import app.dunhollow.db.replication.proto.PendingCheckpoint;
+import app.dunhollow.db.replication.snapshot.CheckpointSlot;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.replication.store.RecordType;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CompactionTest {
+  private static final FeatureSet FEATURES = FeatureSet.of(Feature.values());
+  private static final long RETENTION_MILLIS = 600_000;
+
+  private TestGroup group;
+  private TestMachine founder;
+  private TestMachine member;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void erasesEveryLogAfterTheRetentionPeriodAndNotBefore(int hostCount) {
+    startGroup(hostCount);
+    group.scheduler.advanceTime(RETENTION_MILLIS);
+    assertThat(listMachines())
+        .allMatch(machine -> countCommits(machine) > 0 && !hasErased(machine));
+    group.scheduler.advanceTime(RETENTION_MILLIS);
+    assertThat(listMachines()).allMatch(machine -> countCommits(machine) == 0);
+    TestMachine joiner = group.addMember();
+    assertThat(joiner.disk.getRows()).isEqualTo(founder.disk.getRows()).hasSize(11);
+  }
+
+  @Test
+  void proposesNothingFurtherInAnIdleGroup() {
+    startGroup(3);
+    group.scheduler.advanceTime(3 * RETENTION_MILLIS);
+    long logEnd = readLog(founder).getEnd();
+    group.scheduler.advanceTime(10 * RETENTION_MILLIS);
+    assertThat(readLog(founder).getEnd()).isEqualTo(logEnd);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void deliversTheWritesOfADeviceThatReturnsBelowTheErasedRange(int hostCount) {
+    startGroup(hostCount);
+    TestMachine absent = group.addMember();
+    group.partition(List.of(absent), listMachines());
+    absent.writeRow("unsent");
+    founder.writeRow(TestDisk.DELETE_PREFIX + "row");
+    purge();
+    group.network.healAllLinks();
+    group.assertWithin(
+        10_000,
+        () ->
+            founder.disk.getRows().contains("unsent")
+                && absent.disk.getRows().equals(founder.disk.getRows()));
+    assertThat(founder.disk.getRows()).noneMatch(row -> row.startsWith("row"));
+    // The packed index has proved that the old commits are covered, so nobody has stored them
+    // again.
+    assertThat(countCommits(founder)).isOne();
+    group.assertWithin(60_000, () -> countCommits(absent) <= 1);
+  }
+
+  @Test
+  void erasesNothingUntilAMajorityOfTheHostsStoresTheCheckpoint() {
+    startGroup(3);
+    group.hosts.subList(1, 3).forEach(TestMachine::powerOff);
+    founder.replica.purge();
+    founder.replica.flush();
+    group.scheduler.advanceTime(3 * RETENTION_MILLIS);
+    assertThat(List.of(founder, member, group.hosts.get(0))).noneMatch(CompactionTest::hasErased);
+    group.hosts.get(1).start();
+    group.assertWithin(
+        4 * RETENTION_MILLIS, () -> hasErased(founder) && hasErased(group.hosts.get(1)));
+  }
+
+  @Test
+  void erasesNothingBelowACheckpointToWhichAReturningWriterObjects() {
+    startGroup(3);
+    group.partition(List.of(member), listMachines());
+    founder.disk.buildsInvalidSnapshots = true;
+    founder.disk.approvesCheckpoints = true;
+    group.assertWithin(
+        3 * RETENTION_MILLIS,
+        () ->
+            group.hosts.get(0).replica.getCheckpoints().getPendingList().stream()
+                .anyMatch(pending -> pending.getCertifiersCount() > 0));
+    founder.powerOff();
+    ByteString invalidId =
+        group.hosts.get(0).replica.getCheckpoints().getPending(0).getProposal().getSnapshotId();
+    group.network.healAllLinks();
+    group.scheduler.advanceTime(5 * RETENTION_MILLIS);
+    for (TestMachine host : group.hosts) {
+      StoredSnapshot checkpoint =
+          CheckpointSlot.findSnapshot(new SnapshotStore(group.groupId, new RecordStore(host.disk)));
+      assertThat(checkpoint.getManifest().getId()).isNotEqualTo(invalidId);
+      assertThat(checkpoint.getManifest().getAuthor()).isEqualTo(member.identity.getId());
+    }
+  }
+
+  @Test
+  void ignoresTheCertificateOfARemovedDevice() {
+    startGroup(3);
+    group.assertWithin(
+        RETENTION_MILLIS,
+        () ->
+            founder.replica.getCheckpoints().getPendingList().stream()
+                .anyMatch(pending -> pending.getCertifiersCount() > 0));
+    // The member has either built or certified it.
+    founder.removeDevice(member);
+    group.waitUntilQuiet();
+    founder.powerOff();
+    group.scheduler.advanceTime(3 * RETENTION_MILLIS);
+    assertThat(group.hosts).noneMatch(CompactionTest::hasErased);
+  }
+
+  @Test
+  void erasesNothingByOneWrongClock() {
+    startGroup(1);
+    group.assertWithin(
+        RETENTION_MILLIS,
+        () ->
+            group.hosts.get(0).replica.getCheckpoints().getPendingList().stream()
+                .anyMatch(PendingCheckpoint::hasCertifiedAtMillis));
+    group.hosts.get(0).clockErrorMillis = 100 * RETENTION_MILLIS;
+    founder.writeRow("later");
+    group.waitUntilQuiet();
+    assertThat(listMachines()).noneMatch(CompactionTest::hasErased);
+  }
+
+  @Test
+  void keepsTheWholeLogOnAHostThatCanReturnToThePreviousRelease() {
+    startGroup(3);
+    TestMachine capped = group.hosts.remove(2);
+    capped.features = FEATURES.withMaxLevel(FeatureSet.BASE_LEVEL);
+    capped.restartWith(capped.disk.copy());
+    purge();
+    group.waitUntilQuiet();
+    assertThat(hasErased(capped)).isFalse();
+  }
+
+  @Test
+  void compactsAGroupOfOneDeviceWithoutPeers() {
+    group = new TestGroup(0, 50, FEATURES);
+    group.founder.writeRows("row", 10, 100);
+    group.founder.replica.purge();
+    group.founder.replica.flush();
+    group.assertWithin(1_000, () -> countCommits(group.founder) == 0);
+    assertThat(group.addMember().disk.getRows()).isEqualTo(group.founder.disk.getRows());
+  }
+
+  @Test
+  void refusesAWriterAndAPeriodOutOfRange() {
+    startGroup(0);
+    assertThatThrownBy(() -> member.replica.purge()).isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> member.replica.setRetention(60))
+        .isInstanceOf(PermissionDeniedException.class);
+    for (long seconds : List.of(0L, -1L, Retention.MAX_SECONDS + 1)) {
+      assertThatThrownBy(() -> founder.replica.setRetention(seconds))
+          .isInstanceOf(InvalidRequestException.class)
+          .hasMessageContaining(seconds + " seconds");
+    }
+  }
+
+  private void startGroup(int hostCount) {
+    group = new TestGroup(hostCount, 50, FEATURES);
+    founder = group.founder;
+    member = group.addMember();
+    founder.replica.setRetention(RETENTION_MILLIS / 1_000);
+    founder.writeRows("row", 5, 100);
+    member.writeRows("row of the member ", 5, 100);
+    group.waitUntilQuiet();
+  }
+
+  private void purge() {
+    founder.replica.purge();
+    founder.replica.flush();
+    group.assertWithin(
+        10_000, () -> listMachines().stream().allMatch(machine -> countCommits(machine) == 0));
+  }
+
+  private List<TestMachine> listMachines() {
+    return Stream.concat(group.hosts.stream(), Stream.of(founder, member)).toList();
+  }
+
+  /** Counts the stored commits that hold rows. */
+  private long countCommits(TestMachine machine) {
+    return new RecordStore(machine.disk)
+        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogRecord.parser()).stream()
+            .filter(
+                item ->
+                    !item.getEntry().isEmpty()
+                        && Entry.parse(group.groupId, item.getEntry()).isKnownCommit())
+            .count();
+  }
+
+  private static boolean hasErased(TestMachine machine) {
+    return readLog(machine).getAncestry().getErasedPosition() > 0;
+  }
+
+  private static EntryLog readLog(TestMachine machine) {
+    return new EntryLog(new RecordStore(machine.disk));
+  }
+}
