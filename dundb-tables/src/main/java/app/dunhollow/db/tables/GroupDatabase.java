@@ -4,6 +4,7 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.state.HistoryEraser;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
@@ -53,7 +54,6 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
@@ -74,8 +74,6 @@ import org.jspecify.annotations.Nullable;
  * ownership of the group's executor.
  */
 public final class GroupDatabase implements GroupStore, ReplicatedState, AutoCloseable {
-
-  private static final String RESTORE_PROPERTY = "restored at";
 
   private final Path file;
   private final Environment environment;
@@ -260,7 +258,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   }
 
   public IdempotencyStore getIdempotencyStore() {
-    return new IdempotencyStore(store);
+    return new IdempotencyStore(store, environment.clock());
   }
 
   /** Builds the search index {@code name} for the next commit, unless it exists. */
@@ -290,6 +288,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     uncommitted = true;
     merger.dismissConflict(conflictId);
     eraser.requestWalErasure();
+  }
+
+  @Override
+  public HistoryEraser getHistoryEraser() {
+    return new TableHistoryEraser(this);
   }
 
   public DataEraser getEraser() {
@@ -523,28 +526,6 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public void handleComparison(boolean equal) {
     damageListener.onComparison(equal);
-  }
-
-  /** Returns whether {@code file} has a {@link #recordRestore} of this time. Changes no page. */
-  public static boolean hasRecordedRestore(
-      Path file, long restoredAtMillis, Environment environment) {
-    try (SqlConnection reader = new SqlConnection(file, true, environment)) {
-      return reader.queryValue(
-              "SELECT 1 FROM _dundb_properties WHERE name = ? AND value = ?",
-              RESTORE_PROPERTY,
-              restoredAtMillis)
-          != null;
-    }
-  }
-
-  /**
-   * Durably records that the file has been opened after the restore at {@code restoredAtMillis}.
-   */
-  public void recordRestore(long restoredAtMillis) {
-    if (!Objects.equals(store.readProperty(RESTORE_PROPERTY), restoredAtMillis)) {
-      store.writeProperty(RESTORE_PROPERTY, restoredAtMillis);
-      connection.commit();
-    }
   }
 
   /** Leaves no former value of a record in the file. Nothing may be uncommitted. */

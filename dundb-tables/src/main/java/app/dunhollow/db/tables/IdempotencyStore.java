@@ -1,7 +1,9 @@
 package app.dunhollow.db.tables;
 
+import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.tables.merge.IncompleteTransactions;
 import app.dunhollow.db.tables.sql.Parameters;
+import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
@@ -16,15 +18,21 @@ public final class IdempotencyStore {
   /** The manifest of a transaction that a salvage has withheld. */
   private static final String WITHHELD_PREFIX = "withheld:";
 
-  private final TableStore store;
+  /** The time of the results. Those of an earlier release have none, and count as old. */
+  private static final String TIME_PREFIX = "results at:";
 
-  IdempotencyStore(TableStore store) {
+  private final TableStore store;
+  private final Clock clock;
+
+  IdempotencyStore(TableStore store, Clock clock) {
     this.store = store;
+    this.clock = clock;
   }
 
   static boolean ownsProperty(String name) {
     return name.startsWith(RECORD_PREFIX)
         || name.startsWith(RESULTS_PREFIX)
+        || name.startsWith(TIME_PREFIX)
         || name.startsWith(WITHHELD_PREFIX);
   }
 
@@ -66,6 +74,23 @@ public final class IdempotencyStore {
     store.writeProperty(RECORD_PREFIX + key, value);
     if (!results.isEmpty()) {
       store.writeProperty(RESULTS_PREFIX + key, results);
+      store.writeProperty(TIME_PREFIX + key, clock.getWallMillis());
     }
+  }
+
+  /** Erases the results that were stored before {@code wallMillis}. Their keys stay known. */
+  void eraseResults(long wallMillis) {
+    SqlConnection connection = store.getConnection();
+    connection.execute(
+        "DELETE FROM _dundb_properties WHERE name GLOB ? AND value < ?",
+        TIME_PREFIX + "*",
+        wallMillis);
+    connection.execute(
+        """
+    DELETE FROM _dundb_properties AS results WHERE name GLOB ?1 || '*' AND NOT EXISTS (
+      SELECT 1 FROM _dundb_properties WHERE name = ?2 || substr(results.name, length(?1) + 1))
+    """,
+        RESULTS_PREFIX,
+        TIME_PREFIX);
   }
 }

@@ -10,6 +10,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.tables.GroupDatabase;
+import app.dunhollow.db.tables.RestoreMark;
 import app.dunhollow.db.tables.merge.TableChanges;
 import app.dunhollow.db.tables.storage.DamageListener;
 import app.dunhollow.db.tables.storage.FileVerifier;
@@ -156,7 +157,7 @@ final class TableRepair implements DamageListener {
     try {
       return machine.diskCreatedAtMillis() > 0
           && rebuilder.hasWal()
-          && !GroupDatabase.hasRecordedRestore(
+          && !RestoreMark.hasRecordedRestore(
               rebuilder.file(), machine.diskCreatedAtMillis(), machine.environment());
     } catch (StorageException e) {
       if (!e.isDamage()) {
@@ -177,7 +178,7 @@ final class TableRepair implements DamageListener {
             this);
     try {
       if (machine.diskCreatedAtMillis() > 0) {
-        database.recordRestore(machine.diskCreatedAtMillis());
+        RestoreMark.recordRestore(database.getTableStore(), machine.diskCreatedAtMillis());
       }
       return database;
     } catch (RuntimeException e) {

@@ -25,11 +25,14 @@ public final class DataDirectory implements AutoCloseable {
   private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
   private final Path path;
+  private final String kind;
   private final AtomicBoolean closed = new AtomicBoolean();
   private @Nullable FileChannel lockChannel;
+  private int version;
 
-  private DataDirectory(Path path) {
+  private DataDirectory(Path path, String kind) {
     this.path = path;
+    this.kind = kind;
   }
 
   /**
@@ -40,15 +43,22 @@ public final class DataDirectory implements AutoCloseable {
    * @throws InvalidRequestException if it is in use, or has another kind or version
    */
   public static DataDirectory open(Path path, String kind, int version) {
+    return open(path, kind, version, version);
+  }
+
+  /**
+   * Also opens a directory that {@link #raiseVersion} has given a version up to {@code maxVersion}.
+   */
+  public static DataDirectory open(Path path, String kind, int version, int maxVersion) {
     try {
       PrivateFiles.createDirectories(path);
-      DataDirectory directory = new DataDirectory(path.toRealPath());
+      DataDirectory directory = new DataDirectory(path.toRealPath(), kind);
       if (!LOCKED_PATHS.add(directory.path)) {
         throw new InvalidRequestException("Data directory " + path + " is in use by this process");
       }
       try {
         directory.acquireLock();
-        directory.checkFormat("dundb-" + kind + " " + version);
+        directory.checkFormat(version, maxVersion);
         return directory;
       } catch (IOException | RuntimeException e) {
         directory.close();
@@ -61,6 +71,21 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path getPath() {
     return path;
+  }
+
+  /**
+   * Makes the releases that cannot read {@code newVersion} refuse this directory. Durable at its
+   * return.
+   */
+  public synchronized void raiseVersion(int newVersion) {
+    try {
+      if (newVersion > version) {
+        writeFormat(newVersion);
+      }
+    } catch (IOException e) {
+      throw StorageException.forFailure(
+          "Cannot write the format of data directory " + path + ": " + e, e);
+    }
   }
 
   @Override
@@ -89,18 +114,31 @@ public final class DataDirectory implements AutoCloseable {
     }
   }
 
-  private void checkFormat(String expectedFormat) throws IOException {
+  private void checkFormat(int minVersion, int maxVersion) throws IOException {
     Path file = path.resolve(FORMAT_FILE);
     if (!Files.exists(file)) {
-      PrivateFiles.writeAtomically(file, (expectedFormat + "\n").getBytes(StandardCharsets.UTF_8));
+      writeFormat(minVersion);
       return;
     }
     String format = new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim();
-    if (!format.equals(expectedFormat)) {
-      throw new InvalidRequestException(
-          String.format(
-              "Data directory %s has format \"%s\", expected \"%s\"",
-              path, format, expectedFormat));
+    for (version = minVersion; version <= maxVersion; version++) {
+      if (format.equals(getFormat(version))) {
+        return;
+      }
     }
+    throw new InvalidRequestException(
+        String.format(
+            "Data directory %s has format \"%s\", expected \"%s\"",
+            path, format, getFormat(maxVersion)));
+  }
+
+  private void writeFormat(int newVersion) throws IOException {
+    PrivateFiles.writeAtomically(
+        path.resolve(FORMAT_FILE), (getFormat(newVersion) + "\n").getBytes(StandardCharsets.UTF_8));
+    version = newVersion;
+  }
+
+  private String getFormat(int number) {
+    return "dundb-" + kind + " " + number;
   }
 }

@@ -109,6 +109,10 @@ public interface ReplicatedState {
     return 0;
   }
 
+  default HistoryEraser getHistoryEraser() {
+    return HistoryEraser.NONE;
+  }
+
   /** Removes all tables. */
   void clear();
 

@@ -60,8 +60,16 @@ public interface GroupStore {
     return false;
   }
 
-  /** Returns the free space of the store's disk, or Long.MAX_VALUE if that is unknown. */
+  /**
+   * Returns the free space of the store's disk beyond its reserve, or Long.MAX_VALUE if that is
+   * unknown.
+   */
   default long getFreeBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the wall time before which no deleted record is left in the store's files. */
+  default long getFilesErasedAtMillis() {
     return Long.MAX_VALUE;
   }
 

@@ -479,7 +479,8 @@ final class HeadReplica {
       }
       setHead(loaded);
     }
-    return hasPresentOwners() ? loaded : null;
+    // On a full disk, the engine refuses commits and still stores a deletion.
+    return hasPresentOwners() && groupStore.getFreeBytes() > 0 ? loaded : null;
   }
 
   private boolean hasPresentOwners() {

@@ -25,7 +25,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** An always-on replica of many groups, on real sockets and disks. It holds no content key. */
 public final class Host implements MeterBinder, AutoCloseable {
-  static final int DATA_FORMAT_VERSION = 1;
+  private static final int DATA_FORMAT_VERSION = 1;
+
+  /** From the first erased commit on. Earlier releases would take the erased ranges for damage. */
+  private static final int COMPACTED_FORMAT_VERSION = 2;
 
   /** More than one per core, because a read that misses the caches blocks its worker. */
   private static final int MAX_WORKER_COUNT =
@@ -55,14 +58,14 @@ public final class Host implements MeterBinder, AutoCloseable {
         configureTransport(
             options, listFiles.selectListenAddress(options.hostList(), options.listenAddress()));
     try {
-      DataDirectory directory =
-          DataDirectory.open(options.dataDirectory(), "host", DATA_FORMAT_VERSION);
+      DataDirectory directory = openDirectory(options.dataDirectory());
       resources.addResource(directory);
       HostList hostList = listFiles.readNewestList(options.hostList());
       listFiles.saveList(hostList);
       Path storageDirectory = directory.getPath().resolve("groups");
       storage = new RocksDbEngine(storageDirectory);
       resources.addResource(storage);
+      storage.setCompactionListener(() -> directory.raiseVersion(COMPACTED_FORMAT_VERSION));
       // After the engine, whose recovery can record a loss.
       long startMillis = Clock.SYSTEM.getWallMillis();
       lossMillis = RestoreDetector.readLossMillis(storageDirectory, startMillis, startMillis);
@@ -118,6 +121,10 @@ public final class Host implements MeterBinder, AutoCloseable {
   /** Completes with a storage failure after which this host stores nothing until it restarts. */
   public CompletableFuture<StorageException> whenFailed() {
     return storage.whenFailed();
+  }
+
+  static DataDirectory openDirectory(Path path) {
+    return DataDirectory.open(path, "host", DATA_FORMAT_VERSION, COMPACTED_FORMAT_VERSION);
   }
 
   @Override

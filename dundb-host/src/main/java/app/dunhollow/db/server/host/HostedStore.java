@@ -133,6 +133,16 @@ final class HostedStore implements GroupStore {
   }
 
   @Override
+  public long getFilesErasedAtMillis() {
+    return store.getFilesErasedAtMillis();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return store.getFreeBytes();
+  }
+
+  @Override
   public boolean commitsAsynchronously() {
     return true;
   }

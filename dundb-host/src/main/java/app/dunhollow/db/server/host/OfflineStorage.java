@@ -32,7 +32,7 @@ public final class OfflineStorage implements AutoCloseable {
   /** Opens or creates the storage of the host {@code machine}, whose network is not used. */
   public OfflineStorage(Machine machine, Path dataDirectory) {
     this.machine = machine;
-    DataDirectory directory = DataDirectory.open(dataDirectory, "host", Host.DATA_FORMAT_VERSION);
+    DataDirectory directory = Host.openDirectory(dataDirectory);
     resources.addResource(directory);
     try {
       storage = new RocksDbEngine(directory.getPath().resolve("groups"));

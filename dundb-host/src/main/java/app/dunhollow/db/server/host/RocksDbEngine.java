@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.proto.GroupSummary;
 import app.dunhollow.db.transport.socket.DescriptorBudget;
 import com.google.protobuf.ByteString;
@@ -92,6 +93,8 @@ public final class RocksDbEngine implements HostStorage {
   private final NativeDirectory nativeDirectory;
   private final Deque<AbstractNativeReference> nativeResources = new ArrayDeque<>();
   private final RocksDB database;
+  private final DiskReserve disk;
+  private final RocksDbFileEraser fileEraser;
   private final WriteOptions syncedWrite;
   private final WriteOptions unsyncedWrite;
   private final WriteOptions unloggedWrite;
@@ -100,6 +103,7 @@ public final class RocksDbEngine implements HostStorage {
   private final AtomicBoolean importing = new AtomicBoolean();
 
   private volatile Consumer<GroupId> digestListener = groupId -> {};
+  private volatile Runnable compactionListener = () -> {};
 
   /** A native call on a closed database would crash the process. */
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
@@ -109,6 +113,7 @@ public final class RocksDbEngine implements HostStorage {
     this.directory = directory;
     loadNativeLibrary(directory);
     nativeDirectory = new NativeDirectory(directory);
+    disk = new DiskReserve(directory);
     syncedWrite = registerResource(new WriteOptions()).setSync(true);
     unsyncedWrite = registerResource(new WriteOptions());
     unloggedWrite = registerResource(new WriteOptions()).setDisableWAL(true);
@@ -119,6 +124,7 @@ public final class RocksDbEngine implements HostStorage {
                   createOptions(), directory, nativeDirectory.getName(), this::registerResource));
       RocksDbWalRecovery.verifySequence(database, directory);
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
+      fileEraser = new RocksDbFileEraser(database, directory, disk, importing::get);
     } catch (RocksDBException e) {
       releaseResources();
       throw translateException(e);
@@ -173,6 +179,11 @@ public final class RocksDbEngine implements HostStorage {
     digestListener = listener;
   }
 
+  /** {@code listener} runs before each write of erased ranges, which fails if it throws. */
+  void setCompactionListener(Runnable listener) {
+    compactionListener = listener;
+  }
+
   @Override
   public void commitBatch(List<Write> writes, boolean sync) {
     writeBatch(writes, sync ? syncedWrite : unsyncedWrite);
@@ -182,11 +193,27 @@ public final class RocksDbEngine implements HostStorage {
     callDatabase(
         () -> {
           int newGroupCount = 0;
+          boolean erases =
+              writes.stream().anyMatch(write -> RocksDbFileEraser.isErasure(write.changes()));
+          if (erases) {
+            fileEraser.recordErasure();
+          }
           try (WriteBatch batch = new WriteBatch()) {
+            if (erases
+                && writes.stream()
+                    .anyMatch(
+                        write ->
+                            write.changes().containsKey(RecordType.ERASED_RANGES.createKey(0)))) {
+              compactionListener.run();
+            }
             for (Write write : writes) {
               newGroupCount += ((Store) write.store()).addChanges(batch, write.changes()) ? 1 : 0;
             }
             runWrite(() -> database.write(options, batch));
+            disk.recordWrite(batch.getDataSize());
+            if (erases) {
+              fileEraser.recordErasure();
+            }
           } finally {
             writes.forEach(write -> ((Store) write.store()).reportDigestChange(write.changes()));
           }
@@ -199,6 +226,11 @@ public final class RocksDbEngine implements HostStorage {
   @Override
   public void importGroups(Map<GroupId, SortedMap<ByteString, ByteString>> records) {
     if (!records.isEmpty()) {
+      if (disk.getFreeBytes() == 0) {
+        throw writeFailures.recordFailure(
+            StorageException.forFullDisk(
+                "Host storage " + directory + " has only its reserve left", null));
+      }
       markImportsUnflushed();
     }
     records.forEach((groupId, changes) -> new Store(groupId).commitChanges(changes, unloggedWrite));
@@ -256,6 +288,7 @@ public final class RocksDbEngine implements HostStorage {
 
   @Override
   public void close() {
+    fileEraser.close();
     closeLock.writeLock().lock();
     try {
       if (!nativeResources.isEmpty()) {
@@ -304,6 +337,7 @@ public final class RocksDbEngine implements HostStorage {
         // Otherwise each group commit waits until all of its writers have had a core.
         .setAllowConcurrentMemtableWrite(false)
         .setEnableWriteThreadAdaptiveYield(false)
+        .setWriteBufferSize(disk.getWriteBufferBytes())
         .setMaxWriteBufferNumber(MEMTABLE_COUNT)
         .setLevel0SlowdownWritesTrigger(3 * IMPORT_LEVEL0_FILE_COUNT)
         .setLevel0StopWritesTrigger(4 * IMPORT_LEVEL0_FILE_COUNT)
@@ -415,6 +449,16 @@ public final class RocksDbEngine implements HostStorage {
     @Override
     public void commitWithoutSync(SortedMap<ByteString, ByteString> changes) {
       commitChanges(changes, unsyncedWrite);
+    }
+
+    @Override
+    public long getFreeBytes() {
+      return disk.getFreeBytes();
+    }
+
+    @Override
+    public long getFilesErasedAtMillis() {
+      return fileEraser.getFilesErasedAtMillis();
     }
 
     private void commitChanges(SortedMap<ByteString, ByteString> changes, WriteOptions options) {

@@ -13,6 +13,7 @@ import app.dunhollow.db.replication.membership.Retention;
 import app.dunhollow.db.replication.proto.CheckpointNotice;
 import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.PendingCheckpoint;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -44,12 +45,14 @@ final class CheckpointEraser {
   private final ReplicaState state;
   private final EventLoop loop;
   private final CheckpointRules rules;
+  private final HostQuota quota;
   private final CheckpointStore checkpoints;
 
   /** The running erasure has passed the items up to here. */
   private long position;
 
-  CheckpointEraser(ReplicaState state, EventLoop loop, CheckpointRules rules) {
+  CheckpointEraser(ReplicaState state, EventLoop loop, CheckpointRules rules, HostQuota quota) {
+    this.quota = quota;
     this.state = state;
     this.loop = loop;
     this.rules = rules;
@@ -79,7 +82,9 @@ final class CheckpointEraser {
         StoredSnapshot snapshot = rules.findAccepted(pending);
         long remainingMillis =
             snapshot != null && rules.coversOpenPurge(snapshot) ? 0 : updateRetention(pending);
-        if (remainingMillis <= 0 && snapshot != null) {
+        // Near the quota, a host keeps only as much of the retention period as fits.
+        if (snapshot != null
+            && (remainingMillis <= 0 || (due == null && quota.needsEarlyCheckpoint()))) {
           due = pending;
         }
         reviewDelayMillis =
@@ -149,6 +154,10 @@ final class CheckpointEraser {
       return;
     }
     snapshot.verifyChunks();
+    boolean purging = rules.coversOpenPurge(snapshot);
+    // A builder whose clock is ahead must not erase the conflicts that followed its proposal.
+    long builtAtMillis =
+        Math.min(pending.getProposal().getBuiltAtMillis(), pending.getReceivedAtMillis() + 1);
     CheckpointSlot.assignSlot(state.getSnapshots(), snapshot);
     List<PendingCheckpoint> all = checkpoints.listPending();
     int index = all.indexOf(requireNonNull(checkpoints.findPending(id)));
@@ -156,7 +165,8 @@ final class CheckpointEraser {
         checkpoints.getRecord().toBuilder()
             .clearPending()
             .addAllPending(all.subList(index + 1, all.size()))
-            .setErasing(pending.getProposal()));
+            .setErasing(pending.getProposal().toBuilder().setBuiltAtMillis(builtAtMillis))
+            .setPurging(purging));
     position = 0;
   }
 
@@ -218,8 +228,19 @@ final class CheckpointEraser {
     ObjectLookup.deleteCoveredDownloads(state);
     state.getStore().deleteRecords(RecordType.UNSIGNED);
     CheckpointState record = checkpoints.getRecord();
-    checkpoints.saveRecord(
-        record.toBuilder().clearErasing().setErasedBeforeMillis(proposal.getBuiltAtMillis()));
+    state.getHistoryEraser().eraseHistory(proposal.getBuiltAtMillis(), record.getPurging());
+    CheckpointState.Builder finished =
+        record.toBuilder()
+            .clearErasing()
+            .clearPurging()
+            .setErasedBeforeMillis(proposal.getBuiltAtMillis())
+            .setErasedAtMillis(rules.getWallMillis());
+    if (state.isHost()
+        && record.hasErasedBeforeMillis()
+        && state.getStore().getFilesErasedAtMillis() > record.getErasedAtMillis()) {
+      finished.setFilesErasedBeforeMillis(record.getErasedBeforeMillis());
+    }
+    checkpoints.saveRecord(finished);
     LOG.debug(
         "A checkpoint has replaced its commits: groupId={}, checkpointBytes={}",
         state.getGroupId(),

@@ -48,6 +48,10 @@ final class CheckpointProposer {
 
   private static final long INITIAL_BACKOFF_MILLIS = 15_000;
   private static final int MAX_BACKOFF_EXPONENT = 12;
+
+  /** While a host refuses commits, a writer tests this often whether its rows fit again. */
+  private static final long REFUSAL_RETRY_MILLIS = 5_000;
+
   private static final int SCAN_BYTES = 16 * 1024;
 
   private final ReplicaState state;
@@ -56,12 +60,31 @@ final class CheckpointProposer {
   private final HiddenAncestors hiddenAncestors;
   private final CheckpointRules rules;
   private final CheckpointVerifier verifier;
+  private final EarlyCheckpoints early;
 
   /** The frontier that the running attempt must cover, or null. */
   private @Nullable List<EntryId> targetTips;
 
   private long targetMillis;
   private boolean buildStarted;
+
+  /** The running attempt takes only a snapshot in a later slot, which has no lost values. */
+  private long previousSlot;
+
+  /**
+   * Whether the running attempt is for the quota, and the log's end at the start of the latest such
+   * one.
+   */
+  private boolean urgent;
+
+  private long urgentLogEnd;
+  private long urgentRetryMillis = Long.MIN_VALUE;
+
+  /** The latest proposal in place of refused commits, and how many before it got no certificate. */
+  private ByteString refusedProposalId = ByteString.EMPTY;
+
+  private int refusalCount;
+
   private boolean comparing;
   private int failureCount;
   private long retryMillis = Long.MIN_VALUE;
@@ -83,7 +106,9 @@ final class CheckpointProposer {
       SnapshotScheduler scheduler,
       HiddenAncestors hiddenAncestors,
       CheckpointRules rules,
-      CheckpointVerifier verifier) {
+      CheckpointVerifier verifier,
+      EarlyCheckpoints early) {
+    this.early = early;
     this.state = state;
     this.loop = loop;
     this.scheduler = scheduler;
@@ -98,15 +123,30 @@ final class CheckpointProposer {
       return;
     }
     if (targetTips == null) {
-      if (!isDue()) {
+      urgent = isUrgentlyDue();
+      if (!urgent && !isDue()) {
         return;
       }
+      early.recordAttempt();
       hiddenAncestors.inferFromTables();
+      state.getHistoryEraser().eraseLostValues();
+      previousSlot =
+          state.getSnapshots().getAll().stream().mapToLong(StoredSnapshot::getSlot).max().orElse(0);
       targetTips = requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips();
       targetMillis = computeProposalMillis();
       buildStarted = false;
+      // The build reads only what is committed.
+      state.getCheckpoints().commitRecord();
+      return;
     }
     StoredSnapshot snapshot = findOwnSnapshot(targetTips);
+    long maxBytes = early.getMaxSnapshotBytes();
+    if (snapshot != null && maxBytes > 0 && snapshot.getManifest().getByteCount() > maxBytes) {
+      // Further deletes can make it fit.
+      urgentRetryMillis = loop.getNowMillis() + REFUSAL_RETRY_MILLIS;
+      endAttempt(/* failed= */ true);
+      return;
+    }
     if (snapshot != null) {
       comparing =
           verifier.tryCompare(snapshot, !replayed, result -> finishComparison(snapshot, result));
@@ -121,6 +161,19 @@ final class CheckpointProposer {
     if (!comparing) {
       endAttempt(/* failed= */ true);
     }
+  }
+
+  private boolean isUrgentlyDue() {
+    boolean refused = early.getMaxSnapshotBytes() > 0;
+    if (!(refused ? urgentLogEnd != state.getLog().getEnd() : early.isRequested())
+        || !state.canBuildSnapshot()
+        || !rules.canWriteNotice()
+        || !loop.pollDeadline(urgentRetryMillis)) {
+      return false;
+    }
+    urgentLogEnd = state.getLog().getEnd();
+    urgentRetryMillis = loop.getNowMillis() + (refused ? REFUSAL_RETRY_MILLIS : 0);
+    return true;
   }
 
   private boolean isDue() {
@@ -242,11 +295,10 @@ final class CheckpointProposer {
             .getSnapshots()
             .findMaxWeight(
                 each ->
-                    each.getManifest().getAuthor().equals(state.getSelf())
+                    each.getSlot() > previousSlot
+                        && each.getManifest().getAuthor().equals(state.getSelf())
                         && each.getManifest().isReusable()
-                        && !each.isSuspected()
-                        && !each.isCheckpoint()
-                        && state.getCheckpoints().findPending(each.getManifest().getId()) == null);
+                        && !each.isSuspected());
     return snapshot != null
             && tips.stream().allMatch(rules.computeCoverage(snapshot)::containsEntry)
         ? snapshot
@@ -267,8 +319,19 @@ final class CheckpointProposer {
                   .setSnapshotId(id)
                   .setBuiltAtMillis(targetMillis)
                   .setIndependent(rules.isIndependent())
+                  .setUrgent(urgent)
                   .build());
       state.getCheckpoints().setReview(id, PendingCheckpoint.Review.MATCHED);
+      if (early.getMaxSnapshotBytes() > 0) {
+        early.sendInPlaceOfCommits(id);
+        PendingCheckpoint previous = state.getCheckpoints().findPending(refusedProposalId);
+        refusalCount =
+            previous != null && !rules.isCertified(previous)
+                ? Math.min(refusalCount + 1, MAX_BACKOFF_EXPONENT)
+                : 0;
+        refusedProposalId = id;
+        urgentRetryMillis = loop.getNowMillis() + (REFUSAL_RETRY_MILLIS << refusalCount);
+      }
     } else if (result == TableComparison.Result.INCOMPLETE_TABLES) {
       LOG.warn("The tables lack a change of the log; replaying it: groupId={}", state.getGroupId());
       state.getSnapshots().markSuspected(List.of(id));

@@ -100,8 +100,7 @@ final class CheckpointRules {
 
   /** Returns whether this device's tables derive only from commits and checkpoints. */
   boolean isIndependent() {
-    return state.getSnapshots().getAll().stream()
-        .noneMatch(snapshot -> snapshot.getState().getInLog() && !snapshot.isCheckpoint());
+    return CheckpointSlot.isLogIndependent(state.getSnapshots());
   }
 
   /** Returns false once a removal or demotion has made the proposal void. */

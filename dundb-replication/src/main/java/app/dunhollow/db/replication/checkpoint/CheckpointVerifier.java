@@ -39,7 +39,10 @@ final class CheckpointVerifier {
 
   private static final int MAX_DELAY_MILLIS = 10_000;
 
-  /** During a purge, a second writer has this long, and the time of a download at 100 KB/s. */
+  /**
+   * During a purge and near the quota, a second writer has this long, and the time of a download at
+   * 100 KB/s.
+   */
   private static final long PURGE_TIMEOUT_MILLIS = 10_000;
 
   private static final long DOWNLOAD_BYTES_PER_MILLI = 100;
@@ -176,7 +179,7 @@ final class CheckpointVerifier {
     }
     long timeoutMillis =
         PURGE_TIMEOUT_MILLIS + snapshot.getManifest().getByteCount() / DOWNLOAD_BYTES_PER_MILLI;
-    return rules.coversOpenPurge(snapshot)
+    return pending.getProposal().getUrgent() || rules.coversOpenPurge(snapshot)
         ? timeoutMillis
         : Math.max(timeoutMillis, rules.getRetentionMillis());
   }

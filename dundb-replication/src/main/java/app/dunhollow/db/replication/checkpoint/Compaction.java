@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.fetch.RecordRepair;
 import app.dunhollow.db.replication.maintenance.SnapshotScheduler;
 import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.session.HiddenAncestors;
 import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
@@ -33,6 +34,8 @@ public final class Compaction implements SyncComponent {
   private final CheckpointVerifier verifier;
   private final CheckpointProposer proposer;
   private final CheckpointEraser eraser;
+  private final EarlyCheckpoints earlyCheckpoints;
+  private final StorageReports reports;
 
   /**
    * @param isHostCaughtUp whether a host has what the other hosts had at its start
@@ -45,6 +48,7 @@ public final class Compaction implements SyncComponent {
       RecordRepair repair,
       SnapshotScheduler scheduler,
       HiddenAncestors hiddenAncestors,
+      HostQuota quota,
       BooleanSupplier isHostCaughtUp) {
     this.state = state;
     this.loop = loop;
@@ -53,13 +57,21 @@ public final class Compaction implements SyncComponent {
     rules = new CheckpointRules(state, sessions, repair, isHostCaughtUp);
     transfer = new CheckpointTransfer(state, loop, sessions, fetchScheduler, rules);
     verifier = new CheckpointVerifier(state, loop, repair, hiddenAncestors, rules, transfer);
-    proposer = new CheckpointProposer(state, loop, scheduler, hiddenAncestors, rules, verifier);
-    eraser = new CheckpointEraser(state, loop, rules);
+    earlyCheckpoints = new EarlyCheckpoints(state, loop, sessions, quota, rules);
+    proposer =
+        new CheckpointProposer(
+            state, loop, scheduler, hiddenAncestors, rules, verifier, earlyCheckpoints);
+    eraser = new CheckpointEraser(state, loop, rules, quota);
+    reports = new StorageReports(state, loop, sessions, quota);
+  }
+
+  public StorageReports getReports() {
+    return reports;
   }
 
   /** On a host: returns whether a checkpoint needs sessions with the other hosts. */
   public boolean needsHosts() {
-    return transfer.needsHosts();
+    return transfer.needsHosts() || reports.needsHosts();
   }
 
   /** On a device: appends the notices that are due. Call it last before each commit. */
@@ -79,10 +91,13 @@ public final class Compaction implements SyncComponent {
 
   @Override
   public void handleMessage(SyncSession session, SyncMessage message) {
-    if (message.hasCheckpointQuery()) {
-      transfer.handleQuery(session, message.getCheckpointQuery());
-    } else if (message.hasCheckpointReply() && rules.isEnabled()) {
-      transfer.handleReply(session, message.getCheckpointReply());
+    switch (message.getKindCase()) {
+      case CHECKPOINT_QUERY -> transfer.handleQuery(session, message.getCheckpointQuery());
+      case CHECKPOINT_REPLY -> transfer.handleReply(session, message.getCheckpointReply());
+      case CHECKPOINT_REQUEST -> earlyCheckpoints.handleRequest(session);
+      case STORAGE_QUERY -> reports.handleQuery(session);
+      case STORAGE_REPORT -> reports.handleReport(session, message.getStorageReport());
+      default -> {}
     }
   }
 
@@ -90,11 +105,15 @@ public final class Compaction implements SyncComponent {
   public void finishPass() {
     boolean enabled = rules.isEnabled();
     transfer.sendMessages(enabled);
+    reports.finishPass();
     if (!enabled) {
       return;
     }
     try {
-      if (!state.isHost()) {
+      if (state.isHost()) {
+        earlyCheckpoints.sendRequest();
+      } else {
+        earlyCheckpoints.reviewQuotaSnapshot();
         verifier.startNextComparison();
         proposer.advanceProposal();
       }
@@ -108,6 +127,7 @@ public final class Compaction implements SyncComponent {
   @Override
   public boolean needsEngine() {
     return transfer.isActive()
+        || reports.needsHosts()
         || (state.getCheckpoints().getRecord().hasErasing()
             && rules.isEnabled()
             && rules.isLogStable());
@@ -116,5 +136,6 @@ public final class Compaction implements SyncComponent {
   @Override
   public void close() {
     verifier.close();
+    reports.abortRequest();
   }
 }

@@ -55,9 +55,9 @@ public final class HeadBuilder {
             .setOwnersHash(computeOwnersHash(list, state.getGroupId()))
             .setFeatures(state.getMachine().features().bits())
             .setMaxLogBytes(
-                new HostQuota(state, policy).getQuotaBytes(policy)
-                    - state.getSnapshots().countLogItemBytes()
-                    + state.getAncestry().countErasedBytes())
+                new HostQuota(state, policy).countRemainingBytes(policy)
+                    + state.getLog().getCommitBytes()
+                    + state.getLog().getControlBytes())
             .setQuietSnapshotBytes(SnapshotBuildTimer.computeDueBytes(state, /* quiet= */ true))
             .setBusySnapshotBytes(SnapshotBuildTimer.computeDueBytes(state, /* quiet= */ false))
             .setDevicesNeedEngine(devicesNeedEngine);

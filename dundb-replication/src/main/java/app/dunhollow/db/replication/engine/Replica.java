@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.LocalCommit;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.StorageStatus;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EarlyStream;
@@ -39,7 +40,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -381,17 +381,37 @@ public final class Replica {
 
   /** Sets the group's retention period. Needs an admin. It is not durable until the next flush. */
   public void setRetention(long seconds) {
-    appendRetentionRecord(
-        "A retention period", retention -> retention.createPeriodRecord(getId(), seconds));
+    Retention.checkSeconds(seconds);
+    checkRetentionChange("A retention period");
+    appendControl(new Retention(getMembership()).createPeriodRecord(getId(), seconds));
   }
 
   /** Ends the retention of all that this device holds now. Like {@link #setRetention} otherwise. */
   public void purge() {
-    appendRetentionRecord(
-        "A purge",
-        retention ->
-            retention.createPurgeRecord(
-                getId(), getMachine().environment().clock().getWallMillis()));
+    checkRetentionChange("A purge");
+    appendControl(
+        new Retention(getMembership())
+            .createPurgeRecord(getId(), getMachine().environment().clock().getWallMillis()));
+  }
+
+  /**
+   * Throws unless this device is an admin, in a group that has the level of checkpoints or gets it
+   * now.
+   */
+  public void checkRetentionChange(String operation) {
+    createPermissions().checkMember();
+    new MembershipEditor(getMembership(), getId()).checkAdmin(operation);
+    ensureFeatureLevel(Retention.LEVEL, operation);
+  }
+
+  /**
+   * Completes with the report of a connected host, or without one after a timeout. A reload of the
+   * group cancels the result.
+   */
+  public CompletableFuture<StorageStatus> requestStorageStatus() {
+    // It throws before the founding record.
+    Membership unused = getMembership();
+    return loop.getEngine().compaction.getReports().requestStatus();
   }
 
   /** Returns the state of this machine's checkpoints. */
@@ -530,15 +550,6 @@ public final class Replica {
   /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
   @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
     return loop.acceptStream(stream, opening);
-  }
-
-  private void appendRetentionRecord(
-      String operation, Function<Retention, ByteString> createRecord) {
-    createPermissions().checkMember();
-    // A refused call must not raise the level.
-    ByteString unused = createRecord.apply(new Retention(getMembership()));
-    ensureFeatureLevel(Retention.LEVEL, operation);
-    appendControl(createRecord.apply(new Retention(getMembership())));
   }
 
   private DeviceEngine getDeviceEngine() {

@@ -148,11 +148,13 @@ abstract class SyncEngine implements ChannelTable.Listener {
     snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, durability);
     HiddenAncestors hiddenAncestors = addComponent(new HiddenAncestors(state, sessions));
     DigestComparison digests = addComponent(new DigestComparison(state, loop, sessions));
-    addComponent(new HistoryTransfer(state, sessions, repair, fetchScheduler));
+    HistoryTransfer history =
+        addComponent(new HistoryTransfer(state, sessions, repair, fetchScheduler));
     snapshotScheduler =
         new SnapshotScheduler(state, loop, sessions, snapshotDemand, hiddenAncestors, digests);
     addComponent(
-        new ReplayedSnapshots(state, loop, sessions, snapshotDemand, snapshotScheduler, digests));
+        new ReplayedSnapshots(
+            state, loop, sessions, snapshotDemand, snapshotScheduler, digests, history));
     recovery = new LostItemRecovery(state, loop, snapshotScheduler);
     deletion = new DeletionStateMachine(state, loop, cursors);
     limitedAdmissions = addComponent(new LimitedAdmissions(state, loop, sessions));
@@ -201,6 +203,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
         repair,
         snapshotScheduler,
         hiddenAncestors,
+        quota,
         () -> requireNonNull(catchUp).canAdmit());
   }
 

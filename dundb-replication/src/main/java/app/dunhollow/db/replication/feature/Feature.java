@@ -32,7 +32,7 @@ public enum Feature {
   /** A host serves watch streams, which report the changes of a device's dormant groups. */
   GROUP_WATCH(29),
   /** The machine exchanges checkpoints, and erases the commits that they cover. */
-  CHECKPOINTS(46);
+  CHECKPOINTS(33);
 
   private final int bitIndex;
 

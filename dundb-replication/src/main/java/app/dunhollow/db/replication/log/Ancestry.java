@@ -98,6 +98,15 @@ public final class Ancestry {
         .orElse(0);
   }
 
+  /** Returns the position of the last snapshot that added a tip and is not erased, or 0. */
+  public long getLastSnapshotPosition() {
+    return branches.stream()
+        .filter(record -> record.getFromSnapshot() && record.getErasedSequence() == 0)
+        .mapToLong(BranchRecord::getFirstPosition)
+        .max()
+        .orElse(0);
+  }
+
   /** Returns the tips that snapshots have added, unless a checkpoint has replaced them. */
   public List<EntryId> listSnapshotTips() {
     List<EntryId> tips = new ArrayList<>();

@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
+import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -56,6 +57,7 @@ public final class HistoryTransfer implements SyncComponent {
   private List<EntryId> tips = List.of();
   private final Set<EntryId> missingTips = new HashSet<>(0);
   private int entryCount;
+  private boolean erased;
 
   /** The split commits of the latest reply whose parts are not yet stored. */
   private final Deque<Entry> incompleteCommits = new ArrayDeque<>(0);
@@ -71,6 +73,11 @@ public final class HistoryTransfer implements SyncComponent {
     this.repair = repair;
   }
 
+  /** Returns whether a checkpoint has replaced the commits, here or on a peer that was asked. */
+  boolean isErased() {
+    return erased || state.getAncestry().getErasedPosition() > 0;
+  }
+
   /** Starts a transfer if one is needed. Runs after each commit. */
   @Override
   public void finishPass() {
@@ -80,7 +87,9 @@ public final class HistoryTransfer implements SyncComponent {
       return;
     }
     tips = state.getAncestry().listSnapshotTips();
-    if (tips.isEmpty()) {
+    if (tips.isEmpty()
+        || (state.getAncestry().getErasedPosition() > 0
+            && CheckpointSlot.isLogIndependent(state.getSnapshots()))) {
       state.getGate().setSnapshotSuspected(false);
       return;
     }
@@ -127,6 +136,7 @@ public final class HistoryTransfer implements SyncComponent {
         incompleteCommits.add(entry);
       }
     }
+    erased |= reply.getErased();
     continueTransfer(session, reply.getPosition());
   }
 
@@ -179,6 +189,9 @@ public final class HistoryTransfer implements SyncComponent {
 
   private static HistoryReply readHistory(EntryLog log, HistoryRequest request) {
     Ancestry ancestry = log.getAncestry();
+    if (ancestry.getErasedPosition() > 0) {
+      return HistoryReply.newBuilder().setErased(true).build();
+    }
     Coverage coverage = new Coverage(ancestry);
     long endPosition = 0;
     for (EntryId tip : EntryId.fromMessages(request.getTipsList())) {
@@ -191,8 +204,7 @@ public final class HistoryTransfer implements SyncComponent {
     checkInput(
         position >= 0 && position < endPosition,
         "History position is outside of the requested commits");
-    if (ancestry.getErasedPosition() > 0
-        || ancestry.listSnapshotTips().stream().anyMatch(coverage::containsEntry)) {
+    if (ancestry.listSnapshotTips().stream().anyMatch(coverage::containsEntry)) {
       return HistoryReply.getDefaultInstance();
     }
     HistoryReply.Builder reply = HistoryReply.newBuilder();

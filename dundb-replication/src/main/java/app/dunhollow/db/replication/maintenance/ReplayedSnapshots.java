@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.session.SnapshotDemand;
 import app.dunhollow.db.replication.session.SyncComponent;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
+import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repairs a device that suspects its snapshot, but whose invitation excludes the commits of a
  * {@link HistoryTransfer}. Its request travels to a writer that may read them. That writer replays
- * them and builds a snapshot, which returns along the same sessions. See journal/table-repair.md.
+ * them and builds a snapshot, which returns along the same sessions. After a compaction, it repairs
+ * every device, and the replay starts from the checkpoint. See journal/table-repair.md.
  */
 public final class ReplayedSnapshots implements SyncComponent {
   /** Bounds the work that other members' requests cause. */
@@ -41,6 +43,7 @@ public final class ReplayedSnapshots implements SyncComponent {
   private final SnapshotDemand demand;
   private final SnapshotScheduler scheduler;
   private final DigestComparison digests;
+  private final HistoryTransfer history;
   private final Set<Request> receivedRequests = new LinkedHashSet<>(0);
   private final Set<Request> sentRequests = new HashSet<>(0);
   private long nextReplayMillis = Long.MIN_VALUE;
@@ -54,7 +57,9 @@ public final class ReplayedSnapshots implements SyncComponent {
       SyncSessionTable sessions,
       SnapshotDemand demand,
       SnapshotScheduler scheduler,
-      DigestComparison digests) {
+      DigestComparison digests,
+      HistoryTransfer history) {
+    this.history = history;
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -106,7 +111,8 @@ public final class ReplayedSnapshots implements SyncComponent {
       if (findSnapshot(tips) != null) {
         continue;
       }
-      if (!isEntitledWriter(state.getSelf())) {
+      if (!isEntitledWriter(state.getSelf())
+          || (history.isErased() && !CheckpointSlot.isLogIndependent(state.getSnapshots()))) {
         sendRequests(tips, tips.equals(ownTips));
       } else if (state.getAncestry().containsAll(List.copyOf(tips))) {
         buildableTips.addAll(tips);
@@ -118,7 +124,8 @@ public final class ReplayedSnapshots implements SyncComponent {
   }
 
   private Set<EntryId> listSuspectedTips() {
-    return state.getGate().isSnapshotSuspected() && SnapshotRequirement.appliesToSelf(state)
+    return state.getGate().isSnapshotSuspected()
+            && (SnapshotRequirement.appliesToSelf(state) || history.isErased())
         ? state.getSnapshots().listLogItemTips()
         : Set.of();
   }
@@ -163,12 +170,11 @@ public final class ReplayedSnapshots implements SyncComponent {
   }
 
   private void continueBuild(List<EntryId> tips) {
-    if (state.getAncestry().hasSnapshotAfter(0)) {
+    boolean independent = CheckpointSlot.isLogIndependent(state.getSnapshots());
+    if (!independent && state.getAncestry().hasSnapshotAfter(0)) {
       state.getGate().setSnapshotSuspected(true);
     }
-    if (state.getSnapshots().countLogItemBytes() > 0
-        || !state.canBuildSnapshot()
-        || scheduler.isBuilding()) {
+    if (!independent || !state.canBuildSnapshot() || scheduler.isBuilding()) {
       return;
     }
     if (replayed) {

@@ -30,6 +30,13 @@ public final class Retention {
     graph = membership.getGraph();
   }
 
+  public static void checkSeconds(long seconds) {
+    if (!isValid(seconds)) {
+      throw new InvalidRequestException(
+          "The retention period is " + seconds + " seconds, expected 1 to " + MAX_SECONDS);
+    }
+  }
+
   static boolean isValid(long seconds) {
     return seconds >= 1 && seconds <= MAX_SECONDS;
   }
@@ -55,12 +62,7 @@ public final class Retention {
 
   /** Returns the record with which the admin {@code self} sets the period to {@code seconds}. */
   public ByteString createPeriodRecord(MachineId self, long seconds) {
-    ControlRecord.Builder record = createRecord(self, "Setting the retention period");
-    if (!isValid(seconds)) {
-      throw new InvalidRequestException(
-          "The retention period is " + seconds + " seconds, expected 1 to " + MAX_SECONDS);
-    }
-    return record
+    return createRecord(self, "A retention period")
         .setRetention(RetentionRecord.newBuilder().setSeconds((int) seconds))
         .build()
         .toByteString();
@@ -68,7 +70,7 @@ public final class Retention {
 
   /** Returns the record with which the admin {@code self} purges at {@code wallMillis}. */
   public ByteString createPurgeRecord(MachineId self, long wallMillis) {
-    return createRecord(self, "Purging")
+    return createRecord(self, "A purge")
         .setPurge(PurgeRecord.newBuilder().setWallMillis(wallMillis))
         .build()
         .toByteString();

@@ -2,13 +2,19 @@ package app.dunhollow.db.replication.quota;
 
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
+import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.wire.GroupAuthorization;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.Retention;
 import app.dunhollow.db.replication.membership.Role;
+import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
@@ -26,6 +32,15 @@ public final class HostQuota {
 
   /** A larger remainder is not worth the bytes that its announcement adds to every reconnect. */
   private static final long MAX_ANNOUNCED_BYTES = 256L << 20;
+
+  /** With a snapshot that replaces them, a full group stores up to this multiple of its quota. */
+  private static final int MAX_EXCESS_FACTOR = 3;
+
+  /**
+   * A checkpoint beyond the quota must leave this fraction of it free, and an early one free as
+   * much.
+   */
+  private static final int RESERVE_DIVISOR = 16;
 
   private static final ByteString KEY = RecordType.QUOTA.createKey();
 
@@ -67,9 +82,17 @@ public final class HostQuota {
     if (policy == null) {
       return null;
     }
+    if (!hasDiskSpace(addedBytes)) {
+      return new RefusedInputException(
+          EXCEEDED_CODE,
+          "The host's disk is full: neededBytes="
+              + addedBytes
+              + ", freeBytes="
+              + state.getStore().getFreeBytes());
+    }
     long totalBytes = state.countLogBytes() + addedBytes;
     long quotaBytes = getQuotaBytes(policy);
-    return totalBytes <= quotaBytes || isFleetHost(peer)
+    return addedBytes <= countRemainingBytes(policy) || isFleetHost(peer)
         ? null
         : new RefusedInputException(
             EXCEEDED_CODE,
@@ -78,10 +101,90 @@ public final class HostQuota {
 
   /** Returns how many more bytes {@code peer} may store here, or null if no limit is near. */
   public @Nullable Long findRemainingBytes(MachineId peer) {
-    if (policy == null || isFleetHost(peer)) {
+    if (policy == null) {
       return null;
     }
-    return findAnnouncedBytes(getQuotaBytes(policy) - state.countLogBytes());
+    return findAnnouncedBytes(
+        Math.min(
+            state.getStore().getFreeBytes(),
+            isFleetHost(peer) ? Long.MAX_VALUE : countRemainingBytes(policy)));
+  }
+
+  /**
+   * Returns whether {@code byteCount} bytes leave a host's disk its reserve, in which control
+   * records, and so deletions, are still stored.
+   */
+  public boolean hasDiskSpace(long byteCount) {
+    return byteCount <= state.getStore().getFreeBytes();
+  }
+
+  /**
+   * Returns how many more bytes of commits fit. After a snapshot that is to become the checkpoint,
+   * only that snapshot and the later commits count, so that its notices get through.
+   */
+  public long countRemainingBytes(HostPolicy hostPolicy) {
+    long quotaBytes = getQuotaBytes(hostPolicy);
+    long remainingBytes = quotaBytes - state.countLogBytes();
+    EntryLog log = state.getLog();
+    long position = allowsExcess() ? log.getAncestry().getLastSnapshotPosition() : 0;
+    if (!(log.findIntactItem(position) instanceof SnapshotItem item)) {
+      return remainingBytes;
+    }
+    long compactedBytes =
+        log.getControlBytes()
+            + state.getSnapshots().getBySlot(item.getSlot()).getManifest().getByteCount()
+            + log.getCommitBytes()
+            - log.countAppendedCommitBytes(position);
+    return Math.max(
+        remainingBytes, Math.min(quotaBytes - compactedBytes, computeExcessBytes(quotaBytes)));
+  }
+
+  /** Returns the size up to which a snapshot may enter the log although the group is full; or 0. */
+  public long getMaxExcessSnapshotBytes() {
+    if (policy == null || !allowsExcess()) {
+      return 0;
+    }
+    long quotaBytes = getQuotaBytes(policy);
+    long maxBytes =
+        Math.min(quotaBytes - state.getLog().getControlBytes(), computeExcessBytes(quotaBytes))
+            - quotaBytes / RESERVE_DIVISOR;
+    return Math.max(0, Math.min(maxBytes, state.getStore().getFreeBytes()));
+  }
+
+  /**
+   * Returns whether the group has used three quarters of its quota, and a checkpoint would free a
+   * part.
+   */
+  public boolean needsEarlyCheckpoint() {
+    if (policy == null || !allowsExcess()) {
+      return false;
+    }
+    long quotaBytes = getQuotaBytes(policy);
+    long logBytes = state.countLogBytes();
+    StoredSnapshot current = state.getSnapshots().getCurrent();
+    return logBytes > quotaBytes - quotaBytes / 4
+        && logBytes
+                - state.getLog().getControlBytes()
+                - (current == null ? 0 : current.getManifest().getByteCount())
+            > quotaBytes / RESERVE_DIVISOR;
+  }
+
+  /** Returns 0 on a device. */
+  public long getQuotaBytes() {
+    return policy == null ? 0 : getQuotaBytes(policy);
+  }
+
+  private long computeExcessBytes(long quotaBytes) {
+    return MAX_EXCESS_FACTOR * Math.min(quotaBytes, Long.MAX_VALUE / MAX_EXCESS_FACTOR)
+        - state.countLogBytes();
+  }
+
+  /** Only a host that erases can end an excess. */
+  private boolean allowsExcess() {
+    FeatureSet features = state.getMachine().features();
+    return features.contains(Feature.CHECKPOINTS)
+        && Math.min(features.getAllowedLevel(), state.getMembership().getFeatureLevel())
+            >= Retention.LEVEL;
   }
 
   /** Returns null unless a device should be told that only {@code remainingBytes} more fit. */

@@ -137,6 +137,11 @@ public final class CommitFilter {
       boolean needsAdmin,
       long byteCount,
       Membership membership) {
+    return acceptsAuthor(author, hash, needsAdmin, membership) && acceptsBytes(byteCount);
+  }
+
+  private boolean acceptsAuthor(
+      MachineId author, ByteString hash, boolean needsAdmin, Membership membership) {
     if (state.getDeletion().getStage() == DeletionState.Stage.ERASED) {
       return false;
     }
@@ -164,10 +169,23 @@ public final class CommitFilter {
       }
       return false;
     }
+    return true;
+  }
+
+  private boolean acceptsBytes(long byteCount) {
     if (quota.findExcess(channel.getPeer(), byteCount) != null) {
       refuseForQuota(byteCount);
     }
     return !quotaExceeded;
+  }
+
+  /** Like {@link #acceptsData}, for a snapshot that is to become a log item. */
+  boolean acceptsSnapshot(Manifest manifest, Membership membership) {
+    // It can replace a full log, so the quota does not count it.
+    boolean exempt =
+        manifest.isReusable() && manifest.getByteCount() <= quota.getMaxExcessSnapshotBytes();
+    return acceptsAuthor(manifest.getAuthor(), manifest.getId(), false, membership)
+        && (exempt ? !quotaExceeded : acceptsBytes(manifest.getByteCount()));
   }
 
   /** Returns whether to skip a commit whose dependencies may be inside refused data. */
@@ -253,7 +271,9 @@ public final class CommitFilter {
       firstRefusedHashes.forEach(
           (author, hash) -> report.addAuthors(author.bytes()).addHashes(hash));
       if (quotaRefusal != null) {
-        report.setQuotaMessage(quotaRefusal.getMessage());
+        report
+            .setQuotaMessage(quotaRefusal.getMessage())
+            .setMaxSnapshotBytes(quota.getMaxExcessSnapshotBytes());
       }
       channel.sendMessage(SyncMessage.newBuilder().setCommitsRefused(report));
     }

@@ -62,6 +62,7 @@ public final class RefusedItems {
   private long proofLogEnd;
   private long proofRetryMillis;
   private boolean quotaExceeded;
+  private long maxSnapshotBytes;
 
   /** Whether the peer refused an item that this device may have confirmed as a writer. */
   private boolean hasConfirmedItem;
@@ -97,6 +98,7 @@ public final class RefusedItems {
     }
     loop.markTopologyChangedIf(!report.getQuotaMessage().isEmpty());
     quotaExceeded = !report.getQuotaMessage().isEmpty();
+    maxSnapshotBytes = report.getMaxSnapshotBytes();
     if (!report.getQuotaMessage().isEmpty()) {
       lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
     } else if (state.listOwnChains(false).stream()
@@ -115,6 +117,11 @@ public final class RefusedItems {
   /** Returns whether the peer, a host, stores no further commit of this session. */
   public boolean isQuotaExceeded() {
     return quotaExceeded;
+  }
+
+  /** Returns the size up to which that host takes a snapshot in place of the commits, or 0. */
+  public long getMaxSnapshotBytes() {
+    return maxSnapshotBytes;
   }
 
   /** Returns null unless this reader keeps commits of another device that the peer refuses. */

@@ -6,13 +6,14 @@ import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a returning device gets the current snapshot instead of the commits that it
- * covers. The device then downloads only the chunks that differ from its rows. A host always gets
- * the commits, because it cannot verify a snapshot.
+ * covers. The device then downloads only the chunks that differ from its rows. A host cannot verify
+ * a snapshot, so it gets the commits unless they exceed its quota.
  */
 final class SmallerSnapshot {
   /** A smaller gain does not repay the round trips, and the peer's comparison of its rows. */
@@ -31,6 +32,7 @@ final class SmallerSnapshot {
   private final Channel channel;
   private final DeletedValueFilter deletedValues;
   private @Nullable StoredSnapshot consideredSnapshot;
+  private boolean offeredForQuota;
 
   SmallerSnapshot(ReplicaState state, Channel channel, DeletedValueFilter deletedValues) {
     this.state = state;
@@ -43,6 +45,14 @@ final class SmallerSnapshot {
    * only if it is several times smaller; each at most once.
    */
   @Nullable StoredSnapshot findSnapshot(LongSupplier estimateBacklogBytes) {
+    ByteString quotaId = state.getCheckpoints().getQuotaSnapshotId();
+    if (!quotaId.isEmpty()
+        && !offeredForQuota
+        && state.getMembership().isHost(channel.getPeer())
+        && state.getCheckpoints().needsSnapshot(quotaId)) {
+      offeredForQuota = true;
+      return state.getSnapshots().findById(quotaId);
+    }
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
     if (snapshot == null || snapshot == consideredSnapshot) {
       return null;

@@ -196,12 +196,7 @@ public final class SnapshotReceiver {
 
   private boolean acceptsLogItem(Manifest manifest, StagedControls controls) {
     checkSignature(manifest);
-    return filter.acceptsData(
-        manifest.getAuthor(),
-        manifest.getId(),
-        false,
-        manifest.getByteCount(),
-        controls.getMembership());
+    return filter.acceptsSnapshot(manifest, controls.getMembership());
   }
 
   private boolean acceptsOptional(Manifest manifest) {
@@ -210,7 +205,8 @@ public final class SnapshotReceiver {
         manifest.getByteCount() - state.countLogBytes() + state.getLog().getControlBytes();
     return !state.getMembership().isDeleted()
         && state.getMembership().acceptsCommit(manifest.getAuthor(), false, channel.getForwarder())
-        && quota.findExcess(channel.getPeer(), addedBytes) == null;
+        && quota.findExcess(channel.getPeer(), addedBytes) == null
+        && (!state.isHost() || quota.hasDiskSpace(manifest.getByteCount()));
   }
 
   private void detectPeerRemoval(Runnable appendItems) {

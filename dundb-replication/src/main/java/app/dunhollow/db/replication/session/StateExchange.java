@@ -34,6 +34,7 @@ public final class StateExchange {
   private boolean hashMismatch;
   private boolean tipsRequested;
   private long snapshotWeight;
+  private long announcedErasedPosition;
 
   /** The latest {@code SessionState.pulls_backlog} that this side has sent. */
   private boolean pulling;
@@ -64,6 +65,8 @@ public final class StateExchange {
     this.route = route;
     this.peerRoute = peerRoute;
     sendPolicy = session.getSendPolicy();
+    announcedErasedPosition =
+        replicaState.isHost() ? replicaState.getAncestry().getErasedPosition() : 0;
     snapshotWeight = replicaState.getSnapshots().getCurrentWeight();
     fleetTime = new FleetTimeExchange(replicaState, expiryClock, session.getChannel());
   }
@@ -189,7 +192,13 @@ public final class StateExchange {
         sendFrontier(/* restart= */ false);
       }
     }
-    if (fleetTime.isUpdateOwed() || pulling != shouldPull()) {
+    long erasedPosition =
+        replicaState.isHost() ? replicaState.getAncestry().getErasedPosition() : 0;
+    boolean quotaFreed =
+        erasedPosition != announcedErasedPosition
+            && quota.findRemainingBytes(session.getPeer()) != null;
+    announcedErasedPosition = erasedPosition;
+    if (quotaFreed || fleetTime.isUpdateOwed() || pulling != shouldPull()) {
       sendState(null);
     }
   }

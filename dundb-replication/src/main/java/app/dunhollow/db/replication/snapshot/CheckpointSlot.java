@@ -68,4 +68,10 @@ public final class CheckpointSlot {
       }
     }
   }
+
+  /** Returns whether the log consists only of commits, control records and the checkpoint. */
+  public static boolean isLogIndependent(SnapshotStore snapshots) {
+    return snapshots.getAll().stream()
+        .noneMatch(snapshot -> snapshot.getState().getInLog() && !snapshot.isCheckpoint());
+  }
 }

@@ -32,6 +32,7 @@ public final class CheckpointStore {
   private final Clock clock;
   private @Nullable CheckpointState record;
   private int replayCount;
+  private ByteString quotaSnapshotId = ByteString.EMPTY;
 
   public CheckpointStore(RecordStore store, Clock clock) {
     this.store = store;
@@ -55,6 +56,11 @@ public final class CheckpointStore {
       record = built;
       store.putMessage(KEY, built);
     }
+  }
+
+  /** Causes a store commit, although the record may be unchanged. */
+  public void commitRecord() {
+    store.putMessage(KEY, getRecord());
   }
 
   /** Returns the pending checkpoints, oldest first. */
@@ -99,6 +105,18 @@ public final class CheckpointStore {
     List<PendingCheckpoint> all = new ArrayList<>(listPending());
     all.removeIf(filter);
     savePending(all);
+  }
+
+  /**
+   * On a writer: returns the checkpoint that a full host takes in place of the commits, or an empty
+   * id.
+   */
+  public ByteString getQuotaSnapshotId() {
+    return quotaSnapshotId;
+  }
+
+  public void setQuotaSnapshotId(ByteString snapshotId) {
+    quotaSnapshotId = snapshotId;
   }
 
   /** Returns a number that changes whenever the tables are derived from the log anew. */
@@ -160,7 +178,8 @@ public final class CheckpointStore {
                 CheckpointNotice.newBuilder()
                     .setSnapshotId(notice.getSnapshotId())
                     .setBuiltAtMillis(notice.getBuiltAtMillis())
-                    .setIndependent(notice.getIndependent()))
+                    .setIndependent(notice.getIndependent())
+                    .setUrgent(notice.getUrgent()))
             .setBuilder(builder)
             .setReceivedAtMillis(clock.getWallMillis())
             .build());

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.crypto.SignatureBatch;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.state.HistoryEraser;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.LimitExceededException;
@@ -261,6 +262,10 @@ public final class ReplicaState {
   /** See {@link ReplicatedState#handleComparison}. */
   public void handleTableComparison(boolean equal) {
     requireNonNull(tables).handleComparison(equal);
+  }
+
+  public HistoryEraser getHistoryEraser() {
+    return tables == null ? HistoryEraser.NONE : tables.getHistoryEraser();
   }
 
   /** Returns null on a host. */

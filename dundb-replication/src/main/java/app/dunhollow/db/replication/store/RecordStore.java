@@ -189,6 +189,11 @@ public final class RecordStore {
     return store.getFreeBytes();
   }
 
+  /** See {@link GroupStore#getFilesErasedAtMillis}. */
+  public long getFilesErasedAtMillis() {
+    return store.getFilesErasedAtMillis();
+  }
+
   /** Returns whether a buffered change is lost without a commit. */
   public boolean hasChanges() {
     return hasChanges;

@@ -69,7 +69,9 @@ public final class HostForwarding {
    */
   public boolean appendFromHost(
       MachineId host, List<ByteString> serializedEntries, ByteString frontierHash) {
-    if (!isLiveHost(state) || !state.getMembership().isHost(host)) {
+    if (!isLiveHost(state)
+        || !state.getMembership().isHost(host)
+        || state.getStore().getFreeBytes() <= 0) {
       return false;
     }
     // A receipt that this host appends meanwhile has to reach the others.

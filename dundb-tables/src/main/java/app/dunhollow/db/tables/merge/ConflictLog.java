@@ -128,6 +128,14 @@ public final class ConflictLog {
     connection.execute("DELETE FROM _dundb_conflicts WHERE id = ?", id);
   }
 
+  /** Removes the conflicts that were detected before {@code wallMillis}. */
+  void eraseConflicts(long wallMillis) {
+    changed |=
+        !connection
+            .queryRows("DELETE FROM _dundb_conflicts WHERE detected_at < ? RETURNING 1", wallMillis)
+            .isEmpty();
+  }
+
   /** Removes the DELETED conflicts of a row whose values its restored {@code state} has. */
   public void dismissRestoredValues(ByteString tableId, ByteString key, RowState state) {
     for (List<Object> row :

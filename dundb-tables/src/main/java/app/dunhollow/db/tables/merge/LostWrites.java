@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,19 @@ public final class LostWrites {
     }
   }
 
+  /** Erases the sealed values of all records. A restored device then learns only that they lost. */
+  public void eraseSealedValues() {
+    for (List<Object> row : connection.queryRows("SELECT table_id, key FROM _dundb_row_losses")) {
+      ByteString tableId = (ByteString) row.get(0);
+      ByteString key = (ByteString) row.get(1);
+      Map<Long, RowHistory.Loss> losses = new LinkedHashMap<>(readRowLosses(tableId, key));
+      if (losses.values().stream().anyMatch(loss -> !loss.sealedValues().isEmpty())) {
+        losses.replaceAll((id, loss) -> new RowHistory.Loss(loss.timestamp(), ByteString.EMPTY, 0));
+        writeRowLosses(tableId, key, losses);
+      }
+    }
+  }
+
   /** Merges {@code added} into {@code stored}, the result of {@link #readRowLosses}. */
   void addRowLosses(
       ByteString tableId,
@@ -108,11 +122,16 @@ public final class LostWrites {
         (id, loss) ->
             merged.merge(id, loss, (newLoss, storedLoss) -> storedLoss.selectLater(newLoss)));
     if (!merged.equals(stored)) {
-      BinaryWriter writer = new BinaryWriter();
-      new RowHistory(Map.of(), merged).writeTo(writer);
-      connection.execute(
-          "REPLACE INTO _dundb_row_losses VALUES (?, ?, ?)", tableId, key, writer.takeBytes());
+      writeRowLosses(tableId, key, merged);
     }
+  }
+
+  private void writeRowLosses(
+      ByteString tableId, ByteString key, Map<Long, RowHistory.Loss> losses) {
+    BinaryWriter writer = new BinaryWriter();
+    new RowHistory(Map.of(), losses).writeTo(writer);
+    connection.execute(
+        "REPLACE INTO _dundb_row_losses VALUES (?, ?, ?)", tableId, key, writer.takeBytes());
   }
 
   /** Returns the list for a snapshot's header: the timestamp of the latest loss for each id. */

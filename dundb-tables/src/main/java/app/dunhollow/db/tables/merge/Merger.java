@@ -314,4 +314,9 @@ public final class Merger {
 
     return changes;
   }
+
+  /** Removes the conflicts that were detected before {@code wallMillis}. */
+  public void eraseConflicts(long wallMillis) {
+    conflicts.eraseConflicts(wallMillis);
+  }
 }

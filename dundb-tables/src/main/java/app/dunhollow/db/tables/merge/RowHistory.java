@@ -66,8 +66,9 @@ public record RowHistory(Map<String, Set<Version>> equalVersions, Map<Long, Loss
   }
 
   /**
-   * Returns 0 for an empty history. It omits the sealed values, which differ between devices that
-   * have recorded the same losses.
+   * Returns 0 for an empty history. It covers only whether a loss has sealed values, because they
+   * differ between devices that have recorded the same losses. So no chunk is reused after their
+   * erasure.
    */
   public long computeDigest(ByteString key) {
     long digest =
@@ -79,7 +80,9 @@ public record RowHistory(Map<String, Set<Version>> equalVersions, Map<Long, Loss
                 .getLong();
     for (Map.Entry<Long, Loss> loss : losses.entrySet()) {
       digest +=
-          RowDigests.mixNumber(RowDigests.mixNumber(0, loss.getKey()), loss.getValue().timestamp());
+          RowDigests.mixNumber(
+              RowDigests.mixNumber(loss.getValue().sealedValues().isEmpty() ? 1 : 0, loss.getKey()),
+              loss.getValue().timestamp());
     }
     return digest;
   }

@@ -1,16 +1,25 @@
 package app.dunhollow.db.tables.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.tables.sql.Names;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Deletes the tables of a group, and then rewrites the file so that no free page keeps a row. */
 public final class DataEraser {
   private static final String ERASURE_PROPERTY = "erasure pending";
 
+  /** Up to this many pages in use, a rewrite delays the writes by a fraction of a second. */
+  private static final long MAX_QUICK_PAGE_COUNT = 8_192;
+
   private final TableStore store;
   private final SqlConnection connection;
   private boolean erasurePending;
+
+  /** Null unless {@link #requestRewrite} awaits its commit. */
+  private @Nullable Boolean rewritesAlways;
 
   /** The overwrite count when the WAL was last emptied. A crash can have left values in it. */
   private long erasedOverwriteCount = -1;
@@ -62,6 +71,20 @@ public final class DataEraser {
     }
   }
 
+  /**
+   * Lets the next commit, which deletes records of the log, empty the WAL and return the free
+   * pages. SQLite zeroes what it deletes, but can leave a copy in a page from which it had moved
+   * the record. Only a rewrite removes that; a large file gets one if {@code always}, or if a
+   * quarter of it is free.
+   */
+  public void requestRewrite(boolean always) {
+    rewritesAlways = always;
+    if (always) {
+      store.writeProperty(ERASURE_PROPERTY, 1L);
+    }
+    requestWalErasure();
+  }
+
   public boolean isErasurePending() {
     return erasurePending;
   }
@@ -72,13 +95,29 @@ public final class DataEraser {
       erasurePending = false;
       eraseClearedData();
     }
+    if (rewritesAlways != null) {
+      long freeCount = (Long) requireNonNull(connection.queryValue("PRAGMA freelist_count"));
+      long usedCount =
+          (Long) requireNonNull(connection.queryValue("PRAGMA page_count")) - freeCount;
+      if (rewritesAlways || usedCount <= Math.max(MAX_QUICK_PAGE_COUNT, 3 * freeCount)) {
+        rewriteFile();
+      }
+      rewritesAlways = null;
+      eraseWal();
+    }
   }
 
   /**
    * Removes what {@link #clearTables} has deleted from the disk; after a failure, at the next open.
    */
   public void eraseClearedData() {
-    if (store.readProperty(ERASURE_PROPERTY) != null && connection.tryRewriteFile()) {
+    if (store.readProperty(ERASURE_PROPERTY) != null) {
+      rewriteFile();
+    }
+  }
+
+  private void rewriteFile() {
+    if (connection.tryRewriteFile()) {
       store.deleteProperty(ERASURE_PROPERTY);
       SchemaRecovery.saveLocalRoots(store);
       connection.commit();
