@@ -333,6 +333,9 @@ public final class SnapshotScheduler {
                     !closed
                         && !snapshot.getObjects().isDeleted()
                         && state.verifySubstitute(snapshot);
+              } catch (CorruptRecordException e) {
+                // A reused chunk is corrupt, so the next build takes nothing from that base.
+                LOG.warn("A new snapshot has a corrupt chunk: groupId={}", state.getGroupId());
               } finally {
                 listener.accept(valid);
               }
