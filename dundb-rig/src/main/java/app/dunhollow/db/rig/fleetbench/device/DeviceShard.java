@@ -142,13 +142,16 @@ public final class DeviceShard implements AutoCloseable {
                 loop.takeMaxTurnNanos() / 1e6));
   }
 
-  /** Disconnects all devices, and returns the timings, which then no longer change. */
+  /** Disconnects all devices, and returns a copy of the timings. */
   public CompletableFuture<OperationLog> stopLoad() {
     return loop.submitTask(
         () -> {
           workload.disconnectJoiners();
           var unused = population.setOnlineCount(0);
-          return context.operations;
+          // Devices with unreplicated writes stay connected, and still record operations.
+          OperationLog copy = new OperationLog(0);
+          OperationLog.mergeHistograms(context.operations.getHistograms(), copy.getHistograms());
+          return copy;
         });
   }
 
