@@ -42,3 +42,26 @@ What else the run of eed5cdcd showed:
 - A slow third owner pushed groups from the replication stream to sessions and engines on the two healthy ones, whose load doubled.
 - 3,000 devices held about 17,000 TCP connections at once, because fallback dials to slow hosts piled up.
 - The generator exaggerated the unfinished commits: its devices never send a replicated entry again, so an erased host refused their next one for the gap.
+
+## With the first admission controller
+
+Six hosts of 4 cores in three zones, and nine generators of 4. On these machines a packet costs about 25 µs in the kernel and the tunnel: 18,500 idle connections took
+1.4 of a host's cores, so its JVM gets about two.
+
+**16% of a region, commit 9acc0e92.** The fleet was over its capacity from the start, and refusing became its main work. One host refused 22,000 dials a second, which were 58 MB, and
+served 380 streams, against 1,240 before. Its connections fell from 17,500 to 1,600, because devices left working sessions to hedge. The generators ran out of
+descriptors and exited, so there are no latencies.
+
+**7% of a region,** 38,500 devices, with the hosts of commit 3cd871e7. Two generators failed at the end, so the latencies are those of the other seven.
+
+| Seconds | Event | Join p50 / p99, ms; within budget | Commit p50 / p99, ms | Cores per host's JVM |
+| --- | --- | --- | --- | --- |
+| 0-40 | None | 144-172 / 731-1,883; 100% | 80 / 114-128 | 1.0 |
+| 40-60 | Classrooms | 162-177 / 430-595; 99.8-100% | 82 / 121-128 | 1.1 |
+| 60-90 | A zone drops all packets | 498-1,673 / 2,765 and more; 14-32% | 1,486-3,716 / over 15,000 | 2.0 |
+| 90-130 | **None: the zone is back** | 650-1,531 / 3,503 and more; 10-29% | **86-89% over 15,000** | 1.8 |
+
+The fleet did not recover in the remaining 230 s, which had further events. **The heal was worse than the fault.** Each host then had 2,200 groups to repair, each by
+engines and sessions, and that work did not wait for admission. Queues reached 7 to 28 s, repairs timed out and began again, and 2,400 were still pending after 80 s. The returning hosts
+also received 55 MB of padded dials a second. An erased host was refilled at 2.1 MB/s. No write was lost in the 10,889 groups that were checked.
+The generators lacked descriptors for 5,000 to 156,000 dials in each of these intervals, so real devices would have sent more.
