@@ -71,5 +71,5 @@ into the tables, 23% reading the source rows, and 12% evaluating the statement. 
   Flyway and Liquibase generate, and a named migration's rebuild uses `CopyMigration` too. It can go once a release withdraws those.
 - A reader shows a late row unconverted until a writer has converted it.
 - An older app version does not see a newer one's writes to a converted column.
-- A late edit of a deleted row is not converted before the DELETE's condition is evaluated. If that reads only a result of the same migration, the edit is listed as `DELETED` (untested).
+- An edit that arrives after the purge restores no row, and is only listed.
 - The check against the previous release is manual.

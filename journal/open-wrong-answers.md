@@ -15,7 +15,8 @@ These are the attempts at rows of [the known issues](../docs/known-issues.md) th
 Giving the losing row a new key was not built: two devices also insert one key on purpose, when they copy it from another table, and would get a duplicate.
 
 The security row needs the client to add a key while it runs; `DeviceNetworks` fixes its keys at the open. The original would then link a new key before its own removal of a copy. After another
-admin's removal it would link one too, and await confirmation. The patch is the other half of that design.
+admin's removal it would link one too, and await confirmation. The patch is the other half of that design. A variant that ejects nobody (not built):
+an original that sees a link from its own key to a key that it lacks switches keys at once, and removes the shared one. Removing the copy is then effective.
 
 ## Hand-written migrations
 

@@ -119,6 +119,25 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
     assertMigratedRows("SELECT price FROM t", "[[7]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        TO_MINUTES + "; DELETE FROM t WHERE minutes < 120 | minutes",
+        "UPDATE t SET hours = hours * 60; DELETE FROM t WHERE hours < 120 | hours"
+      })
+  void deleteEvaluatesTheConvertedValueOfALateEdit(String script, String column) {
+    executeSynced(
+        "CREATE TABLE t (id TEXT PRIMARY KEY, hours); INSERT INTO t VALUES ('long', 1), ('short', 1)");
+    second.execute("UPDATE t SET hours = iif(id = 'long', 3, 0)");
+    clock.wallMillis += 1000;
+    first.migrate("2", script);
+
+    TestSnapshot.build(first, 100).installInto(second);
+
+    assertMigratedRows("SELECT id, " + column + " FROM t", "[[long, 180]]");
+  }
+
   @Test
   void deletedRowLeavesTheStateAfterItsRetention() {
     executeSynced(

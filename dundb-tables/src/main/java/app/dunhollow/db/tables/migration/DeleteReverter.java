@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.migration;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.LimitExceededException;
@@ -10,6 +11,7 @@ import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.MigrationBacklog;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.merge.RuleInputs;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
@@ -193,14 +195,44 @@ final class DeleteReverter {
 
   private boolean matchesRule(RowRule rule, ByteString key, RowState state) {
     try {
-      return getEvaluator.apply(rule).evaluateRow(key, state).isEmpty();
+      return getEvaluator
+          .apply(rule)
+          .evaluateRow(key, applyEarlierUpdates(rule, key, state))
+          .isEmpty();
     } catch (InvalidSqlException
         | InvalidRequestException
+        | ConstraintViolationException
         | LimitExceededException
         | UnsupportedSchemaException e) {
       // A condition that fails for these values does not select them.
       return false;
     }
+  }
+
+  /**
+   * Returns {@code state} with the results that precede {@code delete}, which a tombstone lacks.
+   */
+  private RowState applyEarlierUpdates(RowRule delete, ByteString key, RowState state) {
+    CatalogTable table =
+        requireNonNull(store.getCatalog().getReplicated().findTableById(delete.sourceId()));
+    RowState converted = table.getAliases().mergeValues(state);
+    for (RowRule rule : store.getCatalog().getMigrations().getRules(table.getId())) {
+      if (rule.kind() != ParsedStatement.Kind.UPDATE || rule.stage() >= delete.stage()) {
+        continue;
+      }
+      RuleInputs inputs = new RuleInputs(rule, rule.createMarkColumnId(), table, converted);
+      ColumnResults results =
+          new ColumnResults(
+              rule,
+              table,
+              store.getRows(table.getId()),
+              getEvaluator.apply(rule),
+              RetainedRow.AUTHOR);
+      for (RowUpdate update : results.listUpdates(key, converted, inputs)) {
+        converted = converted.merge(update.change());
+      }
+    }
+    return converted;
   }
 
   /** Returns the change that reverts each foreign key action whose parent has been restored. */
