@@ -10,6 +10,9 @@ public interface StreamListener {
   /** Part of the reason of {@link #onDialFailed} when one of two machines needs an upgrade. */
   String UNSUPPORTED_VERSION = "Unsupported transport version";
 
+  /** Part of the reason of {@link #onDialFailed} when other hosts would probably refuse too. */
+  String FLEET_OVERLOADED = "The fleet is overloaded";
+
   /** The peer of an opened stream is connected. Not called for an accepted stream. */
   void onConnected();
 

@@ -15,8 +15,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +28,19 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 final class AdmissionController implements HandshakeAdmission, MeterBinder {
+  /** What the host knows about the other hosts. Thread-safe. */
+  interface FleetState {
+    /** While this holds, only other hosts are admitted. */
+    default boolean isRevalidating() {
+      return false;
+    }
+
+    /** Returns whether most other hosts are under load too, so that failing over would not help. */
+    default boolean isOverloaded() {
+      return false;
+    }
+  }
+
   static final long TARGET_DELAY_MILLIS = 50;
 
   /** Counts like the target delay. It is about a second of a gigabit link. */
@@ -49,7 +62,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
 
   private final Environment environment;
   private final LoadSignals signals;
-  private final BooleanSupplier suspended;
+  private final FleetState fleet;
   private final AdmissionRate rate = new AdmissionRate();
   private final Map<WorkClass, AdmissionQueue> queues = new EnumMap<>(WorkClass.class);
   private final LongAdder unlimitedCost = new LongAdder();
@@ -60,12 +73,11 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private volatile boolean limiting;
 
   private volatile long stepMillis;
-  private volatile long sheddingEndMillis = Long.MIN_VALUE;
+
   private double virtualTime;
 
-  /** While {@code suspended}, only other hosts are admitted. */
-  AdmissionController(Environment environment, LoadSignals signals, BooleanSupplier suspended) {
-    this.suspended = suspended;
+  AdmissionController(Environment environment, LoadSignals signals, FleetState fleet) {
+    this.fleet = fleet;
     this.environment = environment;
     this.signals = signals;
     optionalRate = new RateLimit(environment.clock(), OPTIONAL_HANDSHAKES_PER_SECOND);
@@ -81,8 +93,9 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   }
 
   /** Returns whether a handshake has just been refused. */
-  boolean isShedding() {
-    return getNowMillis() < sheddingEndMillis;
+  synchronized boolean isShedding() {
+    long startMillis = getNowMillis() - SHEDDING_MILLIS;
+    return queues.values().stream().anyMatch(queue -> queue.getLatestRefusalMillis() > startMillis);
   }
 
   /**
@@ -100,13 +113,17 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     return true;
   }
 
-  /** Runs {@code action} later, on a timer's thread and without any lock of this controller. */
-  synchronized void queueWork(WorkClass workClass, int cost, Runnable action) {
+  /**
+   * Runs {@code action} later, on a timer's thread and without any lock of this controller. {@code
+   * cost} is read just before that, and must take no lock.
+   */
+  synchronized void queueWork(WorkClass workClass, IntSupplier cost, Runnable action) {
     prepareQueue(workClass).addStreamWork(cost, action);
   }
 
   @Override
-  public boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse) {
+  public boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser) {
+    IntConsumer refuse = millis -> refuser.refuse(millis, fleet.isOverloaded());
     if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL && (limiting || !optionalRate.tryAcquire())) {
       optionalRefusalCount.increment();
       refuse.accept(AdmissionQueue.MAX_RETRY_AFTER_MILLIS);
@@ -116,10 +133,16 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
       start.run();
       return true;
     }
+    int retryAfterMillis;
     synchronized (this) {
-      prepareQueue(WorkClass.forPurpose(purpose)).addHandshake(getNowMillis(), start, refuse);
+      AdmissionQueue queue = prepareQueue(WorkClass.forPurpose(purpose));
+      if (queue.tryAddHandshake(getNowMillis(), start, refuse)) {
+        return false;
+      }
+      retryAfterMillis = queue.recordRefusal(getNowMillis());
     }
-    return false;
+    refuse.accept(retryAfterMillis);
+    return true;
   }
 
   @Override
@@ -162,7 +185,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   }
 
   private void checkPressure() {
-    boolean mustWait = measurePressure() >= 1 || suspended.getAsBoolean();
+    boolean mustWait = measurePressure() >= 1 || fleet.isRevalidating();
     synchronized (this) {
       if (!limiting) {
         if (mustWait) {
@@ -184,7 +207,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private void runStep() {
     Cancellable nextStep = environment.scheduler().schedule(STEP_MILLIS, this::runStep);
     double pressure = measurePressure();
-    boolean onlyFleet = suspended.getAsBoolean();
+    boolean onlyFleet = fleet.isRevalidating();
     List<Runnable> actions = new ArrayList<>();
     synchronized (this) {
       // Idle threads say nothing about the rate while admission is suspended.
@@ -195,7 +218,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
         rate.chargeCost(queue.takeWork(stepMillis, actions));
         queue = findNextQueue(onlyFleet);
       }
-      refuseExpired(actions);
+      queues.values().forEach(each -> each.takeExpired(stepMillis, actions));
       if (queue == null && pressure < 1 && !onlyFleet) {
         nextStep.cancel();
         limiting = false;
@@ -207,18 +230,6 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
       } catch (RuntimeException e) {
         // The other actions belong to other devices.
         LoggerFactory.getLogger(AdmissionController.class).error("Cannot start admitted work", e);
-      }
-    }
-  }
-
-  private void refuseExpired(List<Runnable> actions) {
-    boolean wasShedding = isShedding();
-    for (AdmissionQueue queue : queues.values()) {
-      if (!wasShedding) {
-        queue.resetRetryAfter();
-      }
-      if (queue.takeExpired(stepMillis, actions)) {
-        sheddingEndMillis = stepMillis + SHEDDING_MILLIS;
       }
     }
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.Clock;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdmissionGate implements StreamListener {
   /** Relative to a handshake. Each includes the work that it causes on the other owners. */
-  private static final int JOIN_COST = 16;
+  private static final int JOIN_COST = 8;
 
   private static final int RECONNECT_COST = 1;
   private static final int MESSAGE_COST = 3;
@@ -35,7 +36,9 @@ final class AdmissionGate implements StreamListener {
   /** Null unless this gate is in a queue of the controller. */
   private @Nullable List<Consumer<StreamListener>> heldEvents;
 
-  private boolean hasHeldMessage;
+  /** Each message after the first adds its signatures, but shares the pass and the fsync. */
+  private final AtomicInteger heldMessageCount = new AtomicInteger();
+
   private boolean abandoned;
 
   AdmissionGate(AdmissionController controller, Clock clock) {
@@ -54,7 +57,7 @@ final class AdmissionGate implements StreamListener {
     } else {
       heldEvents = new ArrayList<>(0);
       controller.queueWork(
-          join ? WorkClass.JOIN : WorkClass.RECONNECT, cost, () -> acceptHeldStream(accept));
+          join ? WorkClass.JOIN : WorkClass.RECONNECT, () -> cost, () -> acceptHeldStream(accept));
     }
   }
 
@@ -68,17 +71,19 @@ final class AdmissionGate implements StreamListener {
       heldEvents = new ArrayList<>(2);
       controller.queueWork(
           clock.getMonotonicMillis() < joinEndMillis ? WorkClass.JOIN : WorkClass.ESTABLISHED,
-          MESSAGE_COST,
+          () -> MESSAGE_COST - 1 + heldMessageCount.get(),
           this::releaseEvents);
     }
-    hasHeldMessage = true;
+    if (heldEvents != null) {
+      heldMessageCount.incrementAndGet();
+    }
     deliverEvent(target -> target.onMessage(message));
   }
 
   /** A stream with further messages still starts, because those may be its device's last writes. */
   @Override
   public synchronized void onClose(String reason) {
-    abandoned = listener == null && !hasHeldMessage;
+    abandoned = listener == null && heldMessageCount.get() == 0;
     deliverEvent(target -> target.onClose(reason));
   }
 
@@ -130,6 +135,7 @@ final class AdmissionGate implements StreamListener {
   private synchronized void releaseEvents() {
     List<Consumer<StreamListener>> events = requireNonNull(heldEvents);
     heldEvents = null;
+    heldMessageCount.set(0);
     events.forEach(this::deliverEvent);
   }
 }

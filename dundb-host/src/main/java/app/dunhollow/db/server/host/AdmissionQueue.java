@@ -1,44 +1,53 @@
 package app.dunhollow.db.server.host;
 
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
 
 /**
- * The waiting work of one {@link WorkClass}. Work on streams goes first, oldest first, because
- * their handshakes are already paid for. Handshakes go oldest first too, until one expires. Then
- * the newest goes first, so an admitted one has hardly waited, and the others are refused before
- * their dialers give up.
+ * The waiting work of one {@link WorkClass}, oldest first. Work on streams precedes handshakes,
+ * because its own is already paid for. A handshake is refused when it has waited too long. From
+ * then on, the queue holds only as many as it can start soon, and the others are refused on
+ * arrival.
  */
 final class AdmissionQueue {
-  /** For this long after a refusal, the newest handshake goes first. */
-  private static final long NEWEST_FIRST_MILLIS = 300;
-
   static final int HANDSHAKE_COST = 1;
   static final int MIN_RETRY_AFTER_MILLIS = 700;
 
   /** A storm must end within the 10 s of a heal. */
   static final int MAX_RETRY_AFTER_MILLIS = 5_000;
 
+  /** For this long after a refusal, the queue is short. */
+  private static final long SHORT_QUEUE_MILLIS = 500;
+
+  /** A short queue holds about the handshakes that start within this time. */
+  private static final double SHORT_WAIT_MILLIS = 150;
+
+  private static final int MIN_QUEUE_SIZE = 16;
+
   /** The number of handshakes over which the share of refusals is averaged. */
   private static final double AVERAGED_HANDSHAKE_COUNT = 256;
 
-  private record StreamWork(int cost, Runnable action) {}
+  private record StreamWork(IntSupplier cost, Runnable action) {}
 
   private record Handshake(long arrivalMillis, Runnable start, IntConsumer refuse) {}
 
   final WorkClass workClass;
   private final Queue<StreamWork> streamWork = new ArrayDeque<>();
-  private final Deque<Handshake> handshakes = new ArrayDeque<>();
+  private final Queue<Handshake> handshakes = new ArrayDeque<>();
 
   /** The admitted cost divided by the weight. The queue with the least goes next. */
   private double virtualTime;
 
+  /** The started handshakes, each of which decays with {@link #SHORT_WAIT_MILLIS}. */
+  private double recentStartCount;
+
+  private long latestStartMillis;
   private double refusedShare;
   private long refusedCount;
-  private long newestFirstEndMillis = Long.MIN_VALUE;
+  private long latestRefusalMillis = Long.MIN_VALUE / 2;
 
   AdmissionQueue(WorkClass workClass) {
     this.workClass = workClass;
@@ -52,6 +61,10 @@ final class AdmissionQueue {
     return refusedCount;
   }
 
+  long getLatestRefusalMillis() {
+    return latestRefusalMillis;
+  }
+
   double getVirtualTime() {
     return virtualTime;
   }
@@ -61,50 +74,59 @@ final class AdmissionQueue {
     virtualTime = Math.max(virtualTime, minTime);
   }
 
-  void addStreamWork(int cost, Runnable action) {
+  void addStreamWork(IntSupplier cost, Runnable action) {
     streamWork.add(new StreamWork(cost, action));
   }
 
-  void addHandshake(long nowMillis, Runnable start, IntConsumer refuse) {
-    handshakes.add(new Handshake(nowMillis, start, refuse));
+  /** Returns false if the handshake would wait too long. See {@link #recordRefusal}. */
+  boolean tryAddHandshake(long nowMillis, Runnable start, IntConsumer refuse) {
+    if (nowMillis - latestRefusalMillis < SHORT_QUEUE_MILLIS
+        && handshakes.size() >= Math.max(MIN_QUEUE_SIZE, countRecentStarts(nowMillis))) {
+      return false;
+    }
+    return handshakes.add(new Handshake(nowMillis, start, refuse));
   }
 
   /** Moves the next work, which must exist, to {@code actions}, and returns its cost. */
   int takeWork(long nowMillis, List<Runnable> actions) {
     StreamWork work = streamWork.poll();
+    int cost = work == null ? HANDSHAKE_COST : work.cost().getAsInt();
     if (work == null) {
-      Handshake handshake =
-          nowMillis < newestFirstEndMillis ? handshakes.removeLast() : handshakes.removeFirst();
-      work = new StreamWork(HANDSHAKE_COST, handshake.start());
+      actions.add(handshakes.remove().start());
       refusedShare -= refusedShare / AVERAGED_HANDSHAKE_COUNT;
+      recentStartCount = countRecentStarts(nowMillis) + 1;
+      latestStartMillis = nowMillis;
+    } else {
+      actions.add(work.action());
     }
-    actions.add(work.action());
-    virtualTime += (double) work.cost() / workClass.weight;
-    return work.cost();
+    virtualTime += (double) cost / workClass.weight;
+    return cost;
   }
 
-  /** Adds the refusals of the expired handshakes to {@code actions}; returns whether any has. */
-  boolean takeExpired(long nowMillis, List<Runnable> actions) {
-    long previousCount = refusedCount;
+  /** Adds the refusals of the expired handshakes to {@code actions}. */
+  void takeExpired(long nowMillis, List<Runnable> actions) {
     while (!handshakes.isEmpty()
-        && nowMillis - handshakes.getFirst().arrivalMillis() >= workClass.maxWaitMillis) {
-      IntConsumer refuse = handshakes.removeFirst().refuse();
-      int retryAfterMillis = computeRetryAfterMillis();
+        && nowMillis - handshakes.element().arrivalMillis() >= workClass.maxWaitMillis) {
+      IntConsumer refuse = handshakes.remove().refuse();
+      int retryAfterMillis = recordRefusal(nowMillis);
       actions.add(() -> refuse.accept(retryAfterMillis));
-      refusedShare += (1 - refusedShare) / AVERAGED_HANDSHAKE_COUNT;
-      refusedCount++;
-      newestFirstEndMillis = nowMillis + NEWEST_FIRST_MILLIS;
     }
-    return refusedCount > previousCount;
   }
 
-  /** Forgets the refusals of an overload that has ended. */
-  void resetRetryAfter() {
-    refusedShare = 0;
-  }
-
-  /** Grows with the attempts per admitted handshake, which keeps the cost of refusals bounded. */
-  private int computeRetryAfterMillis() {
+  /** Returns the retry-after, which grows with the attempts per admitted handshake. */
+  int recordRefusal(long nowMillis) {
+    if (nowMillis - latestRefusalMillis >= SHORT_QUEUE_MILLIS) {
+      refusedShare = 0;
+    }
+    refusedShare += (1 - refusedShare) / AVERAGED_HANDSHAKE_COUNT;
+    refusedCount++;
+    latestRefusalMillis = nowMillis;
     return (int) Math.min(MAX_RETRY_AFTER_MILLIS, MIN_RETRY_AFTER_MILLIS / (1 - refusedShare));
+  }
+
+  private double countRecentStarts(long nowMillis) {
+    return recentStartCount == 0
+        ? 0
+        : recentStartCount * Math.exp((latestStartMillis - nowMillis) / SHORT_WAIT_MILLIS);
   }
 }

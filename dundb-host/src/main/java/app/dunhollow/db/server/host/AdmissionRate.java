@@ -5,8 +5,8 @@ package app.dunhollow.db.server.host;
  * <em>pressure</em>, which is 1 at the target queue delay. See journal/admission-control.md.
  */
 final class AdmissionRate {
-  /** About a fifth of a core. Devices get it even if other work keeps the queues full. */
-  static final double MIN_COST_PER_SECOND = 500;
+  /** About a tenth of a core. Devices get it even if other work keeps the queues full. */
+  static final double MIN_COST_PER_SECOND = 250;
 
   /** The relative change of the rate per second, at a pressure of 0 or 2. */
   private static final double INTEGRAL_GAIN = 2;

@@ -224,6 +224,7 @@ final class FleetPeers {
     } else {
       peersUnderLoad.remove(peer);
     }
+    policy.recordHostsUnderLoad(peersUnderLoad.size());
     if (response == null) {
       polledPeers.remove(peer);
       lastResponses.remove(peer);

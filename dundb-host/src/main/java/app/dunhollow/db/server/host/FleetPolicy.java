@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * What a host knows about its fleet: the host list, which groups the operator has authorized, and
  * which groups can differ from their copies on other hosts. Thread-safe.
  */
-final class FleetPolicy implements HostPolicy {
+final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private static final long COMPARISON_TIMEOUT_MILLIS = 30_000;
 
   /** Shorter than the time after which a device leaves an upstream that confirms nothing. */
@@ -34,6 +34,7 @@ final class FleetPolicy implements HostPolicy {
   private final PauseDetector pauseDetector;
   private final FleetClock fleetClock;
   private volatile HostEpoch epoch;
+  private volatile boolean overloaded;
   private volatile long revalidationEndMillis = Long.MIN_VALUE;
 
   /** The hosts whose latest poll failed. */
@@ -97,7 +98,8 @@ final class FleetPolicy implements HostPolicy {
    * Returns whether this host has just been paused, and is still comparing its groups with the
    * other hosts. Meanwhile it should not touch a group, which would have to close its streams.
    */
-  boolean isRevalidating() {
+  @Override
+  public boolean isRevalidating() {
     pauseDetector.checkClock();
     if (environment.clock().getMonotonicMillis() >= revalidationEndMillis) {
       return false;
@@ -105,6 +107,16 @@ final class FleetPolicy implements HostPolicy {
     int peerCount = hostList.getHostCount() - 1;
     return comparedHosts.size() + unreachableHosts.size() < peerCount
         || reachedHosts.size() + unreachableHosts.size() < peerCount;
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return overloaded;
+  }
+
+  void recordHostsUnderLoad(int hostCount) {
+    overloaded =
+        hostCount > 0 && 2 * hostCount > hostList.getHostCount() - 1 - unreachableHosts.size();
   }
 
   void setHostList(HostList newList) {

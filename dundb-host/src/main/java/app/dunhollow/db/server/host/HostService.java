@@ -74,7 +74,7 @@ public final class HostService implements MeterBinder {
             policy,
             storage::getStore,
             new GroupCommitter(storage, writer, machine.environment().clock()));
-    admission = new AdmissionController(machine.environment(), signals, policy::isRevalidating);
+    admission = new AdmissionController(machine.environment(), signals, policy);
     requests =
         new DeviceRequests(
             machine.environment().clock(), admission, groups, policy::isAwaitingRepair);

@@ -9,7 +9,7 @@ enum WorkClass {
   FLEET(64, 400),
   /** Messages on the open streams of devices. */
   ESTABLISHED(16, 0),
-  JOIN(16, 200),
+  JOIN(32, 250),
   /** Also the new streams of every session, unless they are joins. */
   RECONNECT(4, 300),
   /** Handshakes of devices that prefer another host, or only watch dormant groups. */

@@ -30,7 +30,7 @@ class AdmissionControllerTest {
       new AdmissionController(
           new Environment(scheduler, random, scheduler),
           new LoadSignals(() -> backlogCost / costPerMilli, () -> unsentBytes),
-          () -> false);
+          new AdmissionController.FleetState() {});
 
   @Test
   void workBelowTheCapacityNeverWaits() {
@@ -72,7 +72,7 @@ class AdmissionControllerTest {
 
     assertThat(admittedCounts[DialPurpose.DIAL_PURPOSE_FLEET_VALUE]).isOne();
     assertThat((long) admittedCounts[DialPurpose.DIAL_PURPOSE_RECONNECT_VALUE] * RECONNECT_COST)
-        .isBetween(servedCost * 15 / 100, servedCost * 25 / 100);
+        .isBetween(servedCost * 9 / 100, servedCost * 14 / 100);
   }
 
   @Test
@@ -93,7 +93,9 @@ class AdmissionControllerTest {
 
     offerLoad(4_000, 0, 2);
 
-    assertThat(servedCost / 4.0).isBetween(450.0, 1.1 * AdmissionRate.MIN_COST_PER_SECOND);
+    assertThat(servedCost / 4.0)
+        .isBetween(
+            0.9 * AdmissionRate.MIN_COST_PER_SECOND, 1.1 * AdmissionRate.MIN_COST_PER_SECOND);
     assertThat(refusedCount).isPositive();
   }
 
@@ -132,10 +134,10 @@ class AdmissionControllerTest {
           if (controller.tryAdmit(streamCost)) {
             openStream.run();
           } else {
-            controller.queueWork(WorkClass.forPurpose(purpose), streamCost, openStream);
+            controller.queueWork(WorkClass.forPurpose(purpose), () -> streamCost, openStream);
           }
         },
-        retryAfterMillis -> {
+        (retryAfterMillis, fleetWide) -> {
           refusedCount++;
           maxRetryAfterMillis = Math.max(maxRetryAfterMillis, retryAfterMillis);
         });

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the devices of a slow or returning host ask of the fleet. */
 class HostFailoverTest {
@@ -92,6 +93,34 @@ class HostFailoverTest {
                     .equals(fleet.hosts.get(1).storage.findDigest(device.groupId)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusedDevicesFailOverUnlessTheWholeFleetIsOverloaded(boolean wholeFleet) {
+    List<VirtualDevice> devices =
+        fleet.foundOfflineGroups(600).stream().filter(this::prefersHost).toList();
+    fleet.scheduler.advanceTime(40_000);
+    for (VirtualFleet.VirtualHost each : wholeFleet ? fleet.hosts : List.of(host)) {
+      each.queueDelayMillis = 1_000;
+      each.service
+          .getHandshakeAdmission()
+          .submitHandshake(
+              DialPurpose.DIAL_PURPOSE_JOIN, () -> {}, (retryAfterMillis, fleetWide) -> {});
+    }
+    fleet.scheduler.advanceTime(2_000);
+
+    devices.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(1_000);
+
+    if (wholeFleet) {
+      assertThat(fleet.hosts.get(1).meters.get("dundb.admission.refusals").functionCounters())
+          .allMatch(counter -> counter.count() == 0);
+
+      fleet.waitUntil(
+          () -> devices.stream().allMatch(device -> device.replica.getStatus().caughtUp()));
+    }
+    assertThat(devices).allMatch(device -> device.replica.getStatus().caughtUp());
+  }
+
   @Test
   void optionalHandshakesAreAdmittedAtAFixedRate() {
     AtomicInteger startedCount = new AtomicInteger();
@@ -103,7 +132,7 @@ class HostFailoverTest {
             .submitHandshake(
                 DialPurpose.DIAL_PURPOSE_OPTIONAL,
                 startedCount::incrementAndGet,
-                retryAfterMillis -> {});
+                (retryAfterMillis, fleetWide) -> {});
       }
       fleet.scheduler.advanceTime(1);
     }

@@ -40,7 +40,7 @@ class OverloadedHostTest {
     fleet.waitUntil(
         () -> devices.stream().allMatch(device -> device.replica.getStatus().caughtUp()));
     last.awaitReplicated();
-    assertThat(countRefusals("reconnect")).isLessThan(3.0 * devices.size());
+    assertThat(countRefusals("reconnect")).isLessThan(5.0 * devices.size());
 
     host.queueDelayMillis = 0;
     devices.forEach(VirtualDevice::stop);
@@ -77,7 +77,9 @@ class OverloadedHostTest {
   void streamWhoseDeviceHasGivenUpNeverStarts() {
     AdmissionController controller =
         new AdmissionController(
-            fleet.environment, new LoadSignals(() -> LONG_DELAY_MILLIS, () -> 0), () -> false);
+            fleet.environment,
+            new LoadSignals(() -> LONG_DELAY_MILLIS, () -> 0),
+            new AdmissionController.FleetState() {});
     fleet.scheduler.advanceTime(10);
     List<Boolean> started = new ArrayList<>();
 

@@ -145,6 +145,14 @@ public final class Channel implements StreamListener {
   }
 
   /** Returns why a dial has not connected. */
+  /**
+   * Returns whether a host has refused an attempt of the dial, and expected the same of the other
+   * hosts.
+   */
+  public boolean isFleetOverloaded() {
+    return getDialFailure().contains(FLEET_OVERLOADED);
+  }
+
   public String getDialFailure() {
     return dialFailure == null ? "no response" : dialFailure;
   }

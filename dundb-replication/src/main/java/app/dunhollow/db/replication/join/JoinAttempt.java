@@ -42,6 +42,9 @@ final class JoinAttempt implements ChannelHandler {
   }
 
   JoinHedging.DonorState getState() {
+    if (channel.hasDialFailed() && channel.isFleetOverloaded()) {
+      return JoinHedging.DonorState.FLEET_OVERLOADED;
+    }
     if (deferred || channel.hasDialFailed()) {
       return JoinHedging.DonorState.UNAVAILABLE;
     }

@@ -17,6 +17,9 @@ import java.util.Map;
 public final class JoinHedging {
   static final long HEDGE_DELAY_MILLIS = 300;
 
+  /** Postpones the hedge while all hosts are overloaded. */
+  private static final long OVERLOAD_DELAY_MILLIS = 3_000;
+
   /**
    * A busy donor's answer waits for its uplink, and a second donor would admit the joiner again.
    */
@@ -30,6 +33,8 @@ public final class JoinHedging {
     EXCLUDED,
     CONNECTING,
     CONNECTED,
+    /** It has refused the connection, and says that the other hosts are overloaded too. */
+    FLEET_OVERLOADED,
     /** It has refused the connection or deferred the request, and its stream is still open. */
     UNAVAILABLE
   }
@@ -113,10 +118,13 @@ public final class JoinHedging {
 
   private void dialDonors(Collection<Endpoint> candidates) {
     boolean waiting = false;
+    boolean overloaded = false;
     for (MachineId donor : attempts.keySet()) {
       waiting |= !hasState(donor, DonorState.UNAVAILABLE);
+      overloaded |= hasState(donor, DonorState.FLEET_OVERLOADED);
     }
-    boolean hedging = waiting && loop.pollDeadline(hedgeMillis);
+    boolean hedging =
+        waiting && loop.pollDeadline(hedgeMillis + (overloaded ? OVERLOAD_DELAY_MILLIS : 0));
     for (Endpoint candidate : candidates) {
       if ((hedging || !waiting) && hasState(candidate.id(), DonorState.IDLE)) {
         attempts.put(candidate.id(), new Attempt(loop.getNowMillis(), !hedging));

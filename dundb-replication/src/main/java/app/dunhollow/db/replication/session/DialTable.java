@@ -36,6 +36,11 @@ public final class DialTable {
     return Collections.unmodifiableSet(handshakes.keySet());
   }
 
+  public boolean isFleetOverloaded(MachineId peer) {
+    OutgoingHandshake handshake = handshakes.get(peer);
+    return handshake != null && handshake.getChannel().isFleetOverloaded();
+  }
+
   public boolean hasFailed(MachineId peer) {
     OutgoingHandshake handshake = handshakes.get(peer);
     return handshake != null && handshake.getChannel().hasDialFailed();

@@ -87,7 +87,7 @@ public final class DeviceTopology {
     this.backlogs = backlogs;
     this.dialer = dialer;
     this.durability = durability;
-    hostPolicy = new HostDialPolicy(loop, dials::hasFailed);
+    hostPolicy = new HostDialPolicy(loop, dials::hasFailed, dials::isFleetOverloaded);
     handover = new FleetHandover(state, loop, sessions, durability.getCursors());
     hints = new AddressHints(state, loop, sessions);
     rings = new NeighborRings(state, loop);

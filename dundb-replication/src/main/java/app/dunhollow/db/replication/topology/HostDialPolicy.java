@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 public final class HostDialPolicy {
   static final long HEDGE_DELAY_MILLIS = 500;
 
+  /** In an overloaded fleet, a further dial would only add a refusal. */
+  private static final long OVERLOAD_HEDGE_DELAY_MILLIS = 4_000;
+
   /** After a fault, a host has yet to learn which hosts it reaches, so the other paths stay. */
   public static final long SETTLING_MILLIS = 8_000;
 
@@ -42,6 +45,7 @@ public final class HostDialPolicy {
 
   private final EventLoop loop;
   private final Predicate<MachineId> hasDialFailed;
+  private final Predicate<MachineId> reportsOverloadedFleet;
 
   /** Until when each host that an upstream has reported as unreachable is dialed. */
   private final Map<MachineId, Long> bridgeEndMillis = new HashMap<>(0);
@@ -55,7 +59,11 @@ public final class HostDialPolicy {
   private long confirmedPosition;
   private long awaitedSinceMillis = Long.MAX_VALUE;
 
-  public HostDialPolicy(EventLoop loop, Predicate<MachineId> hasDialFailed) {
+  public HostDialPolicy(
+      EventLoop loop,
+      Predicate<MachineId> hasDialFailed,
+      Predicate<MachineId> reportsOverloadedFleet) {
+    this.reportsOverloadedFleet = reportsOverloadedFleet;
     this.loop = loop;
     this.hasDialFailed = hasDialFailed;
   }
@@ -81,10 +89,12 @@ public final class HostDialPolicy {
       } else if (due || searchMillis.containsKey(host.id())) {
         selected.add(new Candidate(host, DialPriority.NORMAL));
         searchMillis.putIfAbsent(host.id(), loop.getNowMillis());
+        long startMillis = requireNonNull(searchMillis.get(host.id()));
         due =
-            hasDialFailed.test(host.id())
-                || loop.pollDeadline(
-                    requireNonNull(searchMillis.get(host.id())) + HEDGE_DELAY_MILLIS);
+            reportsOverloadedFleet.test(host.id())
+                ? loop.pollDeadline(startMillis + OVERLOAD_HEDGE_DELAY_MILLIS)
+                : hasDialFailed.test(host.id())
+                    || loop.pollDeadline(startMillis + HEDGE_DELAY_MILLIS);
       }
     }
     return selected;

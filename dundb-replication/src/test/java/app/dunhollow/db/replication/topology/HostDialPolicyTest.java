@@ -29,7 +29,8 @@ class HostDialPolicyTest {
   private final HostDialPolicy policy =
       new HostDialPolicy(
           new EventLoop(new Environment(scheduler, random, scheduler), Runnable::run),
-          failedHosts::contains);
+          failedHosts::contains,
+          host -> false);
 
   @Test
   void dialsEachHostOnlyWhenItsPredecessorIsLateOrHasFailed() {

@@ -50,7 +50,7 @@ final class HostOverload {
         return admission.submitHandshake(purpose, start, refuse);
       }
       world.trace.countState(RareState.HANDSHAKE_REFUSED);
-      refuse.accept(choices.drawInt(1, MAX_RETRY_AFTER_MILLIS));
+      refuse.refuse(choices.drawInt(1, MAX_RETRY_AFTER_MILLIS), choices.drawPercent(20));
       return true;
     };
   }

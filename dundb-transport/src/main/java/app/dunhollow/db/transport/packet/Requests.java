@@ -56,12 +56,14 @@ public final class Requests {
   }
 
   /** Like {@link #refuseRequest}, for a request of {@code requestBytes} that should be repeated. */
-  public static void refuseOverload(PacketChannel channel, int requestBytes, int retryAfterMillis) {
+  public static void refuseOverload(
+      PacketChannel channel, int requestBytes, int retryAfterMillis, boolean fleetWide) {
+    String reason = fleetWide ? StreamListener.FLEET_OVERLOADED : "The machine is overloaded";
     sendRefusal(
         channel,
         requestBytes,
         Response.newBuilder()
-            .setRefusal("The machine is overloaded; retry later")
+            .setRefusal(reason + "; retry later")
             .setRetryAfterMillis(retryAfterMillis));
   }
 

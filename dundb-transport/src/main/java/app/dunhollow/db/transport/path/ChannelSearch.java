@@ -81,6 +81,11 @@ public final class ChannelSearch implements PacketListener {
   private int roundCount;
   private long roundMicros;
 
+  /** The number of rounds that were refused for overload, and the latest of them. */
+  private int overloadCount;
+
+  private int overloadRound;
+
   /** The present series of refusals by relays. */
   private long firstRefusalMicros;
 
@@ -250,6 +255,8 @@ public final class ChannelSearch implements PacketListener {
     synchronized (lock) {
       if (priority != null) {
         roundCount = 0;
+        overloadCount = 0;
+        overloadRound = 0;
         roundTimer.runAt(policy.reserveStartMicros(priority, getNowMicros()));
       }
     }
@@ -358,7 +365,10 @@ public final class ChannelSearch implements PacketListener {
       repeatTimer.cancel();
       streamTimer.cancel();
       parallelTimer.cancel();
-      roundTimer.moveTo(getNowMicros() + policy.drawRetryDelayMicros(retryAfterMillis));
+      overloadCount += overloadRound == roundCount ? 0 : 1;
+      overloadRound = roundCount;
+      roundTimer.moveTo(
+          getNowMicros() + policy.drawRetryDelayMicros(retryAfterMillis, overloadCount));
     }
   }
 

@@ -49,6 +49,12 @@ public final class DialPolicy {
   private static final long MAX_RETRY_AFTER_MILLIS = 5_000;
 
   private static final long MIN_RETRY_AFTER_MILLIS = 250;
+
+  /** These retries do not back off. They cover a storm of about 10 s. */
+  private static final int PROMPT_RETRY_COUNT = 3;
+
+  private static final long MAX_RETRY_DELAY_MICROS = 30_000_000;
+
   private static final int MAX_RACING_SEARCH_COUNT = 20;
   private static final int MAX_REMEMBERED_ADDRESSES = 1_024;
 
@@ -222,14 +228,18 @@ public final class DialPolicy {
 
   /** Returns whether a dial at {@code nowMicros} probably replaces one to an overloaded host. */
   public boolean followsOverload(long nowMicros) {
-    return overloadMicros > nowMicros - ROUND_MICROS;
+    return overloadMicros > nowMicros - 1_000 * MAX_RETRY_AFTER_MILLIS;
   }
 
-  /** Returns between a half and the whole of {@code retryAfterMillis}, within limits. */
-  long drawRetryDelayMicros(long retryAfterMillis) {
-    long micros =
-        1_000
-            * Math.max(MIN_RETRY_AFTER_MILLIS, Math.min(retryAfterMillis, MAX_RETRY_AFTER_MILLIS));
+  /**
+   * Returns a random 50 to 100% of {@code retryAfterMillis}, within limits. It doubles with each
+   * further refusal, or the retries of a long overload would grow with its duration.
+   */
+  long drawRetryDelayMicros(long retryAfterMillis, int refusalCount) {
+    long millis =
+        Math.max(MIN_RETRY_AFTER_MILLIS, Math.min(retryAfterMillis, MAX_RETRY_AFTER_MILLIS));
+    int exponent = Math.max(0, Math.min(refusalCount - PROMPT_RETRY_COUNT, MAX_BACKOFF_EXPONENT));
+    long micros = Math.min(1_000 * millis << exponent, MAX_RETRY_DELAY_MICROS);
     return micros - environment.random().nextInt((int) micros / 2);
   }
 

@@ -1,16 +1,20 @@
 package app.dunhollow.db.transport.session;
 
 import app.dunhollow.db.transport.wire.DialPurpose;
-import java.util.function.IntConsumer;
 
 /** Sheds handshakes before their key agreement, over UDP, TCP and relays alike. Thread-safe. */
 public interface HandshakeAdmission {
+  /** Tells a dialer that it is refused. */
+  interface Refuser {
+    /** With {@code fleetWide}, the dialer should not try another host at once. */
+    void refuse(int retryAfterMillis, boolean fleetWide);
+  }
+
   /**
-   * Calls exactly one of {@code start} and {@code refuse}, now or later, on any thread. Neither
+   * Calls exactly one of {@code start} and {@code refuser}, now or later, on any thread. Neither
    * blocks. The caller is a network thread that has received a complete first flight.
    *
-   * @param refuse takes the milliseconds after which the dialer should retry
    * @return whether one of them has already run
    */
-  boolean submitHandshake(DialPurpose purpose, Runnable start, IntConsumer refuse);
+  boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser);
 }

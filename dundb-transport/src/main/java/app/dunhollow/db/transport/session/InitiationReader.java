@@ -209,8 +209,8 @@ final class InitiationReader {
                 queue.addHandshake(
                     bytes.size(),
                     () -> acceptFlight(lastPart, bytes, channel, packet),
-                    () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS)),
-            retryAfterMillis -> refuseOverload(dialId, retryAfterMillis));
+                    () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS, false)),
+            (retryAfterMillis, fleetWide) -> refuseOverload(dialId, retryAfterMillis, fleetWide));
     if ((!decided || delayMillis > MAX_SILENT_QUEUE_MILLIS) && !channel.isSourceValidated()) {
       channel.sendPacket(QUEUED_NOTICE);
     }
@@ -259,7 +259,7 @@ final class InitiationReader {
   }
 
   /** The queue is shared with other readers, and calls this with its lock held. */
-  private void refuseOverload(long dialId, int retryAfterMillis) {
+  private void refuseOverload(long dialId, int retryAfterMillis, boolean fleetWide) {
     context
         .getEnvironment()
         .scheduler()
@@ -269,7 +269,7 @@ final class InitiationReader {
               if (flight != null) {
                 flight.bytesByChannel.forEach(
                     (channel, byteCount) -> {
-                      Requests.refuseOverload(channel, byteCount, retryAfterMillis);
+                      Requests.refuseOverload(channel, byteCount, retryAfterMillis, fleetWide);
                       channel.close();
                     });
               }

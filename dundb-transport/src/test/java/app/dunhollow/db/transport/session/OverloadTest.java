@@ -2,6 +2,7 @@ package app.dunhollow.db.transport.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.wire.DialPurpose;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ class OverloadTest extends SlowLinkFixture {
           if (admitting.get()) {
             start.run();
           } else {
-            refuse.accept(1_000);
+            refuse.refuse(1_000, false);
           }
           return admitting.get();
         });
@@ -46,7 +47,7 @@ class OverloadTest extends SlowLinkFixture {
     server.network.setHandshakeAdmission(
         (purpose, start, refuse) -> {
           purposes.add(purpose);
-          scheduler.schedule(200, () -> refuse.accept(4_000));
+          scheduler.schedule(200, () -> refuse.refuse(4_000, false));
           return false;
         });
 
@@ -60,6 +61,25 @@ class OverloadTest extends SlowLinkFixture {
     assertThat(purposes).containsExactly(DialPurpose.DIAL_PURPOSE_JOIN);
     waitUntil(() -> purposes.size() == 2, 2_500);
     assertThat(getLink(client, server).getPacketCount()).isLessThanOrEqualTo(packetCount + 3);
+  }
+
+  @Test
+  void retriesOfALongOverloadBackOff() {
+    virtualNetwork.setDefaultDelayMillis(25);
+    List<Long> attemptMillis = new ArrayList<>();
+    server.network.setHandshakeAdmission(
+        (purpose, start, refuser) -> {
+          attemptMillis.add(scheduler.getMonotonicMillis());
+          scheduler.schedule(100, () -> refuser.refuse(1_000, true));
+          return false;
+        });
+
+    RecordedStream opened = client.open(server);
+    scheduler.advanceTime(120_000);
+
+    assertThat(opened.dialFailures.get(0)).contains(StreamListener.FLEET_OVERLOADED);
+    assertThat(attemptMillis.get(3) - attemptMillis.get(0)).isLessThan(3_500);
+    assertThat(attemptMillis).hasSizeBetween(10, 20);
   }
 
   @Test

@@ -39,8 +39,9 @@ final class HostSession implements StreamListener {
   private final PeerStream stream;
   private boolean active = true;
   private boolean announcedActive = true;
-  private boolean connected;
-  private boolean dialFailed;
+
+  private JoinHedging.DonorState dialState = JoinHedging.DonorState.CONNECTING;
+  private boolean fleetOverloaded;
   private boolean answered;
   private boolean suspected;
   private boolean closed;
@@ -74,10 +75,11 @@ final class HostSession implements StreamListener {
   }
 
   JoinHedging.DonorState getState() {
-    if (connected) {
-      return JoinHedging.DonorState.CONNECTED;
-    }
-    return dialFailed ? JoinHedging.DonorState.UNAVAILABLE : JoinHedging.DonorState.CONNECTING;
+    return dialState;
+  }
+
+  boolean isFleetOverloaded() {
+    return fleetOverloaded;
   }
 
   void sendJoinRequest() {
@@ -192,7 +194,7 @@ final class HostSession implements StreamListener {
 
   @Override
   public void onConnected() {
-    connected = true;
+    dialState = JoinHedging.DonorState.CONNECTED;
     if (!closed && member.isJoining()) {
       member.updateSessions();
     }
@@ -206,7 +208,11 @@ final class HostSession implements StreamListener {
     if (closed) {
       return;
     }
-    dialFailed = true;
+    fleetOverloaded = reason.contains(FLEET_OVERLOADED);
+    dialState =
+        fleetOverloaded
+            ? JoinHedging.DonorState.FLEET_OVERLOADED
+            : JoinHedging.DonorState.UNAVAILABLE;
     if (member.device.ignoresBackoff) {
       endSession(0);
     } else {

@@ -71,7 +71,10 @@ final class LoadMember implements JoinHedging.Donors {
               updateSessions();
             });
     hostPolicy =
-        new HostDialPolicy(loop, host -> getState(host) == JoinHedging.DonorState.UNAVAILABLE);
+        new HostDialPolicy(
+            loop,
+            host -> getState(host) == JoinHedging.DonorState.UNAVAILABLE,
+            this::reportsOverloadedFleet);
     hedging = joining ? new JoinHedging(loop, this) : null;
     device.acquireNetwork();
     updateSessions();
@@ -287,6 +290,11 @@ final class LoadMember implements JoinHedging.Donors {
       link.session =
           new HostSession(this, link, expectsBacklog ? DialPriority.HIGH : candidate.priority());
     }
+  }
+
+  private boolean reportsOverloadedFleet(MachineId host) {
+    HostSession session = getLink(host).session;
+    return session != null && session.isFleetOverloaded();
   }
 
   private HostLink getLink(MachineId host) {
