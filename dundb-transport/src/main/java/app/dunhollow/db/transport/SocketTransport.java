@@ -6,7 +6,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.transport.discovery.LanDiscovery;
-import app.dunhollow.db.transport.loop.EventLoop;
+import app.dunhollow.db.transport.loop.EventLoopGroup;
 import app.dunhollow.db.transport.noise.NoiseHandshaker;
 import app.dunhollow.db.transport.packet.PacketNetwork;
 import app.dunhollow.db.transport.path.DialPolicy;
@@ -15,6 +15,7 @@ import app.dunhollow.db.transport.socket.Proxy;
 import app.dunhollow.db.transport.socket.ServerLocation;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -91,13 +92,18 @@ public final class SocketTransport implements AutoCloseable {
     return sessions.countUnsentBytes() + sockets.countUnsentBytes();
   }
 
-  /** Returns how long the oldest handshake, packet or task has waited for a network thread. */
+  /**
+   * Returns how long the oldest handshake has waited, or the median network thread has been behind.
+   * A single thread can be busy with one peer's transfer, which says nothing about the others.
+   */
   public long getQueueDelayMillis() {
-    long delayMillis = threads.getHandshakeQueue().getDelayMillis();
-    for (EventLoop loop : threads.getEventLoops()) {
-      delayMillis = Math.max(delayMillis, loop.getBacklogMillis());
-    }
-    return delayMillis;
+    EventLoopGroup loops = threads.getEventLoops();
+    long[] backlogMillis = new long[loops.getLoopCount()];
+    Arrays.setAll(backlogMillis, index -> loops.getLoop(index).getBacklogMillis());
+    Arrays.sort(backlogMillis);
+    return Math.max(
+        threads.getHandshakeQueue().getDelayMillis(),
+        backlogMillis[(backlogMillis.length - 1) / 2]);
   }
 
   /** Announces the listen address by mDNS, and looks for the peers there. Call it at most once. */

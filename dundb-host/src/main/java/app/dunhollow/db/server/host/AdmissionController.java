@@ -50,7 +50,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
    * Optional handshakes never wait. A host that returns is dialed by all devices of its groups, and
    * takes them back at this rate.
    */
-  static final int OPTIONAL_HANDSHAKES_PER_SECOND = 250;
+  static final int OPTIONAL_HANDSHAKES_PER_CORE_SECOND = 100;
 
   private static final long STEP_MILLIS = 2;
 
@@ -63,7 +63,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private final Environment environment;
   private final LoadSignals signals;
   private final FleetState fleet;
-  private final AdmissionRate rate = new AdmissionRate();
+  private final AdmissionRate rate;
   private final Map<WorkClass, AdmissionQueue> queues = new EnumMap<>(WorkClass.class);
   private final LongAdder unlimitedCost = new LongAdder();
   private final RateLimit optionalRate;
@@ -80,7 +80,10 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     this.fleet = fleet;
     this.environment = environment;
     this.signals = signals;
-    optionalRate = new RateLimit(environment.clock(), OPTIONAL_HANDSHAKES_PER_SECOND);
+    rate = new AdmissionRate(signals.coreCount());
+    optionalRate =
+        new RateLimit(
+            environment.clock(), OPTIONAL_HANDSHAKES_PER_CORE_SECOND * signals.coreCount());
     for (WorkClass workClass : WorkClass.values()) {
       queues.put(workClass, new AdmissionQueue(workClass));
     }
@@ -126,7 +129,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     IntConsumer refuse = millis -> refuser.refuse(millis, fleet.isOverloaded());
     if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL && (limiting || !optionalRate.tryAcquire())) {
       optionalRefusalCount.increment();
-      refuse.accept(AdmissionQueue.MAX_RETRY_AFTER_MILLIS);
+      refuse.accept(AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
       return true;
     }
     if (tryAdmit(AdmissionQueue.HANDSHAKE_COST)) {

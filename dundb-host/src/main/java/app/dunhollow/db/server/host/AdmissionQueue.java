@@ -16,8 +16,11 @@ final class AdmissionQueue {
   static final int HANDSHAKE_COST = 1;
   static final int MIN_RETRY_AFTER_MILLIS = 700;
 
-  /** A storm must end within the 10 s of a heal. */
-  static final int MAX_RETRY_AFTER_MILLIS = 5_000;
+  /** The limit at first, because a storm must end within the 10 s of a heal. */
+  static final int STORM_RETRY_AFTER_MILLIS = 5_000;
+
+  /** In a longer overload, the limit is half of its duration, up to this. */
+  private static final int MAX_RETRY_AFTER_MILLIS = 30_000;
 
   /** For this long after a refusal, the queue is short. */
   private static final long SHORT_QUEUE_MILLIS = 500;
@@ -47,6 +50,7 @@ final class AdmissionQueue {
   private long latestStartMillis;
   private double refusedShare;
   private long refusedCount;
+  private long firstRefusalMillis;
   private long latestRefusalMillis = Long.MIN_VALUE / 2;
 
   AdmissionQueue(WorkClass workClass) {
@@ -117,11 +121,16 @@ final class AdmissionQueue {
   int recordRefusal(long nowMillis) {
     if (nowMillis - latestRefusalMillis >= SHORT_QUEUE_MILLIS) {
       refusedShare = 0;
+      firstRefusalMillis = nowMillis;
     }
     refusedShare += (1 - refusedShare) / AVERAGED_HANDSHAKE_COUNT;
     refusedCount++;
     latestRefusalMillis = nowMillis;
-    return (int) Math.min(MAX_RETRY_AFTER_MILLIS, MIN_RETRY_AFTER_MILLIS / (1 - refusedShare));
+    long limitMillis =
+        Math.max(
+            STORM_RETRY_AFTER_MILLIS,
+            Math.min((nowMillis - firstRefusalMillis) / 2, MAX_RETRY_AFTER_MILLIS));
+    return (int) Math.min((double) limitMillis, MIN_RETRY_AFTER_MILLIS / (1 - refusedShare));
   }
 
   private double countRecentStarts(long nowMillis) {

@@ -5,8 +5,8 @@ package app.dunhollow.db.server.host;
  * <em>pressure</em>, which is 1 at the target queue delay. See journal/admission-control.md.
  */
 final class AdmissionRate {
-  /** About a tenth of a core. Devices get it even if other work keeps the queues full. */
-  static final double MIN_COST_PER_SECOND = 250;
+  /** An eighth of each core or more. Devices get it even if other work keeps the queues full. */
+  static final double MIN_COST_PER_CORE_SECOND = 300;
 
   /** The relative change of the rate per second, at a pressure of 0 or 2. */
   private static final double INTEGRAL_GAIN = 2;
@@ -20,14 +20,20 @@ final class AdmissionRate {
   /** A longer step means that the process has not run, and earns no budget. */
   private static final double MAX_STEP_SECONDS = 0.02;
 
-  private double costPerSecond = MIN_COST_PER_SECOND;
+  private final double minCostPerSecond;
+  private double costPerSecond;
   private double budget;
+
+  AdmissionRate(int coreCount) {
+    minCostPerSecond = MIN_COST_PER_CORE_SECOND * coreCount;
+    costPerSecond = minCostPerSecond;
+  }
 
   /** Follows the rate at which work arrives while none has to wait. */
   void recordUnlimitedStep(double seconds, long admittedCost) {
     costPerSecond =
         Math.max(
-            MIN_COST_PER_SECOND,
+            minCostPerSecond,
             (costPerSecond * AVERAGING_SECONDS + admittedCost) / (AVERAGING_SECONDS + seconds));
     budget = 0;
   }
@@ -37,9 +43,9 @@ final class AdmissionRate {
     double seconds = Math.min(elapsedSeconds, MAX_STEP_SECONDS);
     double error = Math.max(-1, 1 - pressure);
     double gain = pressure < IDLE_PRESSURE ? IDLE_GAIN : INTEGRAL_GAIN;
-    costPerSecond = Math.max(MIN_COST_PER_SECOND, costPerSecond * Math.exp(gain * error * seconds));
+    costPerSecond = Math.max(minCostPerSecond, costPerSecond * Math.exp(gain * error * seconds));
     budget =
-        Math.min(budget, 0) + Math.max(MIN_COST_PER_SECOND, costPerSecond * (1 + error)) * seconds;
+        Math.min(budget, 0) + Math.max(minCostPerSecond, costPerSecond * (1 + error)) * seconds;
   }
 
   boolean hasBudget() {

@@ -88,7 +88,10 @@ public final class Host implements MeterBinder, AutoCloseable {
               hostList,
               storage,
               writer,
-              new LoadSignals(this::getQueueDelayMillis, transport::countUnsentBytes),
+              new LoadSignals(
+                  this::getQueueDelayMillis,
+                  transport::countUnsentBytes,
+                  Runtime.getRuntime().availableProcessors()),
               listFiles::saveList);
       network.setHandshakeAdmission(service.getHandshakeAdmission());
       resources.addResource(() -> service.closeReplicas().join());

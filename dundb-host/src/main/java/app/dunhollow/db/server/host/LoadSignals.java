@@ -7,5 +7,6 @@ import java.util.function.LongSupplier;
  *
  * @param queueDelayMillis how long the oldest task or packet has waited for a thread
  * @param unsentBytes the messages that wait for the network
+ * @param coreCount scales the rates that hold whatever the load
  */
-public record LoadSignals(LongSupplier queueDelayMillis, LongSupplier unsentBytes) {}
+public record LoadSignals(LongSupplier queueDelayMillis, LongSupplier unsentBytes, int coreCount) {}

@@ -29,7 +29,7 @@ class AdmissionControllerTest {
   private final AdmissionController controller =
       new AdmissionController(
           new Environment(scheduler, random, scheduler),
-          new LoadSignals(() -> backlogCost / costPerMilli, () -> unsentBytes),
+          new LoadSignals(() -> backlogCost / costPerMilli, () -> unsentBytes, 1),
           new AdmissionController.FleetState() {});
 
   @Test
@@ -84,7 +84,10 @@ class AdmissionControllerTest {
     offerLoad(1_000, 0, 200);
 
     assertThat(servedCost).isGreaterThan(45_000);
-    assertThat(maxRetryAfterMillis).isEqualTo(AdmissionQueue.MAX_RETRY_AFTER_MILLIS);
+    assertThat(maxRetryAfterMillis).isEqualTo(AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
+
+    offerLoad(20_000, 0, 600);
+    assertThat(maxRetryAfterMillis).isBetween(10_000, 11_000);
   }
 
   @Test
@@ -95,7 +98,8 @@ class AdmissionControllerTest {
 
     assertThat(servedCost / 4.0)
         .isBetween(
-            0.9 * AdmissionRate.MIN_COST_PER_SECOND, 1.1 * AdmissionRate.MIN_COST_PER_SECOND);
+            0.9 * AdmissionRate.MIN_COST_PER_CORE_SECOND,
+            1.1 * AdmissionRate.MIN_COST_PER_CORE_SECOND);
     assertThat(refusedCount).isPositive();
   }
 

@@ -97,7 +97,7 @@ class HostFailoverTest {
   @ValueSource(booleans = {false, true})
   void refusedDevicesFailOverUnlessTheWholeFleetIsOverloaded(boolean wholeFleet) {
     List<VirtualDevice> devices =
-        fleet.foundOfflineGroups(600).stream().filter(this::prefersHost).toList();
+        fleet.foundOfflineGroups(330).stream().filter(this::prefersHost).toList();
     fleet.scheduler.advanceTime(40_000);
     for (VirtualFleet.VirtualHost each : wholeFleet ? fleet.hosts : List.of(host)) {
       each.queueDelayMillis = 1_000;
@@ -138,7 +138,7 @@ class HostFailoverTest {
     }
 
     // The first second's worth passes as a burst.
-    assertThat(startedCount).hasValue(4 * AdmissionController.OPTIONAL_HANDSHAKES_PER_SECOND);
+    assertThat(startedCount).hasValue(4 * AdmissionController.OPTIONAL_HANDSHAKES_PER_CORE_SECOND);
     assertThat(host.service.isReady()).isTrue();
   }
 

@@ -78,7 +78,7 @@ class OverloadedHostTest {
     AdmissionController controller =
         new AdmissionController(
             fleet.environment,
-            new LoadSignals(() -> LONG_DELAY_MILLIS, () -> 0),
+            new LoadSignals(() -> LONG_DELAY_MILLIS, () -> 0, 1),
             new AdmissionController.FleetState() {});
     fleet.scheduler.advanceTime(10);
     List<Boolean> started = new ArrayList<>();

@@ -226,7 +226,7 @@ final class VirtualFleet {
               hostList,
               storage,
               writer,
-              new LoadSignals(() -> queueDelayMillis, () -> 0),
+              new LoadSignals(() -> queueDelayMillis, () -> 0, 1),
               list -> {});
       sessions.setHandshakeAdmission(service.getHandshakeAdmission());
       meters = new SimpleMeterRegistry();

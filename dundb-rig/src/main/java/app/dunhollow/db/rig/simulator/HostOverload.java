@@ -39,7 +39,7 @@ final class HostOverload {
   }
 
   LoadSignals getSignals() {
-    return new LoadSignals(() -> isActive() ? QUEUE_DELAY_MILLIS : 0, () -> 0);
+    return new LoadSignals(() -> isActive() ? QUEUE_DELAY_MILLIS : 0, () -> 0, 1);
   }
 
   HandshakeAdmission wrapAdmission(HandshakeAdmission admission) {

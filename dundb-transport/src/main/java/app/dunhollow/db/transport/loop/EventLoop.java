@@ -33,8 +33,8 @@ public final class EventLoop implements Scheduler {
   private static final long FAILURE_DELAY_NANOS = 10_000_000;
   private static final long AWAKE = Long.MIN_VALUE;
 
-  /** A turn with this many events may have left packets in a socket. */
-  private static final int FULL_TURN_EVENT_COUNT = 64;
+  /** A read of this many packets may have left others in its socket. */
+  private static final int FULL_READ_PACKET_COUNT = 64;
 
   private static final long NO_BACKLOG = Long.MAX_VALUE;
 
@@ -48,7 +48,7 @@ public final class EventLoop implements Scheduler {
   private final int index;
   private final WakeUpCoalescer coalescer = new WakeUpCoalescer();
 
-  /** The start of the first turn since the last one that was not full. */
+  /** The start of the first turn since the last one that emptied all sockets. */
   private volatile long backlogStartMillis = NO_BACKLOG;
 
   // Guarded by this.
@@ -304,11 +304,14 @@ public final class EventLoop implements Scheduler {
         backlogStartMillis = getNowMillis();
       }
       int eventCount = 0;
+      boolean drained = true;
       for (Iterator<SelectionKey> keys = selector.selectedKeys().iterator(); keys.hasNext(); ) {
         SelectionKey key = keys.next();
         keys.remove();
         if (key.isValid()) {
-          eventCount += ((ReadinessHandler) key.attachment()).handleReadiness(key.readyOps());
+          int packetCount = ((ReadinessHandler) key.attachment()).handleReadiness(key.readyOps());
+          eventCount += packetCount;
+          drained &= packetCount < FULL_READ_PACKET_COUNT;
         }
       }
       long nowMillis = getNowMillis();
@@ -320,7 +323,7 @@ public final class EventLoop implements Scheduler {
         runTasks();
       }
       coalescer.recordEvents(eventCount, nowMillis);
-      if (eventCount < FULL_TURN_EVENT_COUNT) {
+      if (drained) {
         backlogStartMillis = NO_BACKLOG;
       }
       synchronized (EventLoop.this) {

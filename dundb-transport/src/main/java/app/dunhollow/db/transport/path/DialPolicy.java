@@ -45,14 +45,14 @@ public final class DialPolicy {
 
   private static final long IDLE_ROUND_MICROS = 3_000_000;
 
-  /** A retry-after is not authenticated, so it must not stop a dial for long. */
-  private static final long MAX_RETRY_AFTER_MILLIS = 5_000;
+  private static final long OVERLOAD_MEMORY_MICROS = 5_000_000;
 
   private static final long MIN_RETRY_AFTER_MILLIS = 250;
 
   /** These retries do not back off. They cover a storm of about 10 s. */
   private static final int PROMPT_RETRY_COUNT = 3;
 
+  /** A retry-after is not authenticated, so it must not stop a dial for long. */
   private static final long MAX_RETRY_DELAY_MICROS = 30_000_000;
 
   private static final int MAX_RACING_SEARCH_COUNT = 20;
@@ -228,7 +228,7 @@ public final class DialPolicy {
 
   /** Returns whether a dial at {@code nowMicros} probably replaces one to an overloaded host. */
   public boolean followsOverload(long nowMicros) {
-    return overloadMicros > nowMicros - 1_000 * MAX_RETRY_AFTER_MILLIS;
+    return overloadMicros > nowMicros - OVERLOAD_MEMORY_MICROS;
   }
 
   /**
@@ -236,10 +236,9 @@ public final class DialPolicy {
    * further refusal, or the retries of a long overload would grow with its duration.
    */
   long drawRetryDelayMicros(long retryAfterMillis, int refusalCount) {
-    long millis =
-        Math.max(MIN_RETRY_AFTER_MILLIS, Math.min(retryAfterMillis, MAX_RETRY_AFTER_MILLIS));
+    long millis = Math.max(MIN_RETRY_AFTER_MILLIS, retryAfterMillis);
     int exponent = Math.max(0, Math.min(refusalCount - PROMPT_RETRY_COUNT, MAX_BACKOFF_EXPONENT));
-    long micros = Math.min(1_000 * millis << exponent, MAX_RETRY_DELAY_MICROS);
+    long micros = Math.min((1_000 * millis) << exponent, MAX_RETRY_DELAY_MICROS);
     return micros - environment.random().nextInt((int) micros / 2);
   }
 
