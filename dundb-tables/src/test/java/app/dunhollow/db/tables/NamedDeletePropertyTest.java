@@ -207,6 +207,11 @@ class NamedDeletePropertyTest {
                       .formatted(id)))
           .as("the list %d that has always matched, after %s", id, history)
           .isEqualTo("[]");
+      if (script.startsWith(DERIVE)) {
+        assertThat(device.query("SELECT title FROM names WHERE id = " + id))
+            .as("the copy of the deleted list %d after %s", id, history)
+            .isEqualTo("[[%s]]", expected.titles.get("lists"));
+      }
     }
   }
 

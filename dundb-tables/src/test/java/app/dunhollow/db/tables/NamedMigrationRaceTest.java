@@ -138,6 +138,30 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
     assertMigratedRows("SELECT id, " + column + " FROM t", "[[long, 180]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateEditReachesTheCopyOfAMovedRow(boolean usesSnapshot) {
+    executeSynced(
+        "CREATE TABLE t (id TEXT PRIMARY KEY, is_old, note, total INTEGER COUNTER DEFAULT 0); INSERT INTO t VALUES ('edited', 1, 'a', 5), ('kept', 1, 'b', 5), ('deleted', 1, 'c', 5)");
+    second.execute(
+        "UPDATE t SET note = 'edit', total = total + 1 WHERE id = 'edited'",
+        "UPDATE t SET is_old = 0 WHERE id = 'kept'",
+        "DELETE FROM t WHERE id = 'deleted'");
+    clock.wallMillis += 1000;
+    first.migrate(
+        "2",
+        "CREATE TABLE archive (id TEXT PRIMARY KEY, note, total); INSERT INTO archive SELECT id, note, total FROM t WHERE is_old; DELETE FROM t WHERE is_old");
+
+    if (usesSnapshot) {
+      TestSnapshot.build(first, 100).installInto(second);
+    }
+
+    exchangeAndMigrate();
+
+    assertSyncedRows("SELECT * FROM archive", "[[edited, edit, 6]]");
+    assertSyncedRows("SELECT id FROM t", "[[kept]]");
+  }
+
   @Test
   void deletedRowLeavesTheStateAfterItsRetention() {
     executeSynced(

@@ -227,7 +227,8 @@ public final class MigrationBacklog {
       Map<ByteString, Set<ByteString>> formerKeys = new LinkedHashMap<>(0);
       rules.forEach(
           (markColumnId, rule) -> {
-            Cell mark = RuleInputs.findMark(after, markColumnId);
+            Cell mark =
+                RuleInputs.findMark(RetainedRow.getStateAt(after, rule.stage()), markColumnId);
             for (RowState state : List.of(before, change)) {
               Cell former = state.cells().get(markColumnId);
               if (former != null
@@ -375,13 +376,13 @@ public final class MigrationBacklog {
     }
 
     private boolean isPending(RowState state) {
-      if (state.isVisible()) {
-        for (Map.Entry<String, RowRule> rule : rules.entrySet()) {
-          if (new RuleInputs(
-                  rule.getValue(), rule.getKey(), table, table.getAliases().mergeValues(state))
-              .isPending()) {
-            return true;
-          }
+      for (Map.Entry<String, RowRule> rule : rules.entrySet()) {
+        RowState source = RetainedRow.getStateAt(state, rule.getValue().stage());
+        if (source.isVisible()
+            && new RuleInputs(
+                    rule.getValue(), rule.getKey(), table, table.getAliases().mergeValues(source))
+                .isPending()) {
+          return true;
         }
       }
       return false;

@@ -18,6 +18,7 @@ import app.dunhollow.db.tables.merge.TableConflict;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -133,7 +134,10 @@ public final class RowMigrator implements AutoCloseable {
   private List<RowUpdate> migrateRow(
       RowRule rule, CatalogTable table, MigrationBacklog.Entry entry) {
     TableRows rows = store.getRows(table.getId());
-    RowState state = table.getAliases().mergeValues(rows.readState(entry.key()));
+    RowState state =
+        table
+            .getAliases()
+            .mergeValues(RetainedRow.getStateAt(rows.readState(entry.key()), rule.stage()));
     Set<ByteString> formerKeys = entry.formerTargetKeys().get(rule.id());
     if (!state.isVisible()) {
       if (formerKeys == null || rule.kind() != ParsedStatement.Kind.INSERT) {

@@ -153,6 +153,18 @@ public record RetainedRow(
         .reduce(row == null ? state.base().version() : row.baseVersion, Version::max);
   }
 
+  /**
+   * Returns {@code state} as the statement of {@code stage} reads it: with its row, if only a later
+   * DELETE has removed that.
+   */
+  public static RowState getStateAt(RowState state, int stage) {
+    RetainedRow row =
+        state.isVisible() || MigrationStage.getStage(state.base().version()) <= stage
+            ? null
+            : find(state);
+    return row == null ? state : state.merge(row.createRestore(state));
+  }
+
   /** Returns the change that restores the row of the tombstone {@code state}. */
   public RowState createRestore(RowState state) {
     Version version = withSalt(state.base().version(), RESTORE_SALT);
