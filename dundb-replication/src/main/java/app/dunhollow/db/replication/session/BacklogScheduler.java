@@ -79,6 +79,13 @@ public final class BacklogScheduler {
     return sources.containsKey(session);
   }
 
+  /**
+   * Returns whether the peer may have requested this machine's latest offer. Its other streams would then wait for that range, and restart if {@code session} ended.
+   */
+  public boolean isAwaitingRequest(SyncSession session) {
+    return session.getSendPolicy().isAwaitingRequest(session);
+  }
+
   /** Returns whether {@code session} has a range to send or to receive. */
   public boolean hasRequest(SyncSession session) {
     BacklogSource source = sources.get(session);

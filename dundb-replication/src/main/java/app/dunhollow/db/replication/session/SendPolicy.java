@@ -113,6 +113,13 @@ public final class SendPolicy {
     return peerPulls;
   }
 
+  /** Returns whether a request for the latest offer may be on its way. */
+  boolean isAwaitingRequest(SyncSession session) {
+    long roundTripMillis = session.getChannel().getStream().getRoundTripMillis();
+    return offeredPosition > Math.max(requestedPosition, sender.getPosition())
+        && !loop.pollDeadline(nextOfferMillis + roundTripMillis + 2 * OFFER_INTERVAL_MILLIS);
+  }
+
   boolean hasRequest() {
     return !sender.hasSent(Math.max(requestedPosition, grantedPosition));
   }

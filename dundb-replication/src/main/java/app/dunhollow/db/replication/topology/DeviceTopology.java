@@ -167,7 +167,7 @@ public final class DeviceTopology {
     }
     Route.Builder route =
         sessions.getDefaultRoute().toBuilder()
-            .setNeeded(needed)
+            .setNeeded(needed || backlogs.isAwaitingRequest(session))
             .setActive(active)
             .setNeedsConnectedPeers(session == upstream && absentMembers.needsConnectedPeers());
     session.getExchange().setRoute(route.build());
