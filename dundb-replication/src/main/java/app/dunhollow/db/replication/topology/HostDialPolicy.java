@@ -40,6 +40,9 @@ public final class HostDialPolicy {
   /** Beyond two round trips. It exceeds two slow fsyncs of 500 ms. */
   static final long SLOW_CONFIRMATION_MILLIS = 1_500;
 
+  /** Only on a path with a round trip above 500 ms does it end before a demotion. */
+  private static final long UNCONFIRMED_MILLIS = 2_500;
+
   private static final long REPLACEMENT_DIAL_MILLIS = 10_000;
   private static final long MIN_DEMOTION_INTERVAL_MILLIS = 60_000;
 
@@ -109,7 +112,7 @@ public final class HostDialPolicy {
       List<Endpoint> hosts, MachineId upstream, Route route, boolean insufficient) {
     previousUpstream = upstream;
     searchMillis.clear();
-    boolean needsAll = insufficient || 2 * route.getUnreachableHostsCount() >= hosts.size();
+    boolean needsAll = insufficient || mayLackMajority(route, hosts.size());
     boolean needsReplacement =
         upstream.equals(demotedHost)
             && !loop.pollDeadline(demotionMillis + REPLACEMENT_DIAL_MILLIS);
@@ -165,6 +168,14 @@ public final class HostDialPolicy {
     demotionMillis = nowMillis;
     awaitedSinceMillis = Long.MAX_VALUE;
     return true;
+  }
+
+  /** A host that has lost one peer may need seconds to notice that it has lost the other too. */
+  private boolean mayLackMajority(Route route, int hostCount) {
+    return 2 * route.getUnreachableHostsCount() >= hostCount
+        || (route.getUnreachableHostsCount() > 0
+            && awaitedSinceMillis != Long.MAX_VALUE
+            && loop.pollDeadline(awaitedSinceMillis + UNCONFIRMED_MILLIS));
   }
 
   /** Returns whether {@code host} is {@code inDoubt}, or was so within the settling time. */
