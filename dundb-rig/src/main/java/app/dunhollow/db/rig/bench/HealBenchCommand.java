@@ -105,6 +105,12 @@ final class HealBenchCommand implements Callable<Integer> {
   @Option(names = "--wss", description = "Puts each host and relay behind a TLS reverse proxy.")
   boolean wssOnly;
 
+  @Option(
+      names = "--small-heap-mb",
+      description =
+          "Runs the founder and one member alone in processes with this heap; 0 does not.")
+  int smallHeapMegabytes;
+
   @Mixin LinkOptions linkOptions = new LinkOptions(900, 900);
 
   @Option(names = "--settle-s", description = "Idle time before each partition.")
@@ -120,6 +126,7 @@ final class HealBenchCommand implements Callable<Integer> {
     requireAtLeast("--members", memberCount, 2);
     requireAtLeast("--write-interval-ms", writeIntervalMillis, 1);
     requireAtLeast("--commits-ahead", aheadCommitCount, 0);
+    requireAtLeast("--small-heap-mb", smallHeapMegabytes, 0);
     partitionSeconds.forEach(seconds -> requireAtLeast("--partition-s", seconds, 1));
     if (wssOnly) {
       linkOptions.requirePacketLevel("--wss");
@@ -139,8 +146,7 @@ final class HealBenchCommand implements Callable<Integer> {
         testbed.startHosts(HOST_COUNT);
       }
       testbed.setDeviceLink(linkOptions.getProfile());
-      List<EmulatedDevice> members =
-          testbed.startDeviceProcesses("member", memberCount, DEVICES_PER_PROCESS, List.of());
+      List<EmulatedDevice> members = startMembers(testbed);
       NotesGroup group = prepareGroup(testbed, members);
       group.watchDevices(members);
       for (int seconds : partitionSeconds) {
@@ -158,6 +164,19 @@ final class HealBenchCommand implements Callable<Integer> {
             Distribution.of(heals, Heal::convergenceSeconds),
             failures)
         .publishTo(options.getOutputDirectory());
+  }
+
+  private List<EmulatedDevice> startMembers(Testbed testbed) {
+    int sharingCount = memberCount - (smallHeapMegabytes > 0 ? 1 : 0);
+    List<EmulatedDevice> members =
+        new ArrayList<>(
+            testbed.startDeviceProcesses("member", sharingCount, DEVICES_PER_PROCESS, List.of()));
+    if (smallHeapMegabytes > 0) {
+      testbed.addJvmOptions(
+          List.of("-Xmx" + smallHeapMegabytes + "m", "-XX:+ExitOnOutOfMemoryError"));
+      members.add(testbed.startNode("small-member", List.of()));
+    }
+    return members;
   }
 
   private NotesGroup prepareGroup(Testbed testbed, List<EmulatedDevice> members) {
