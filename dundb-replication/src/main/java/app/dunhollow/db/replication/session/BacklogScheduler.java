@@ -80,7 +80,8 @@ public final class BacklogScheduler {
   }
 
   /**
-   * Returns whether the peer may have requested this machine's latest offer. Its other streams would then wait for that range, and restart if {@code session} ended.
+   * Returns whether the peer may have requested this machine's latest offer. Its other streams
+   * would then wait for that range, and restart if {@code session} ended.
    */
   public boolean isAwaitingRequest(SyncSession session) {
     return session.getSendPolicy().isAwaitingRequest(session);
@@ -308,9 +309,23 @@ public final class BacklogScheduler {
     return false;
   }
 
+  /**
+   * Returns whether both ends will keep another session instead of {@code session}. After a heal,
+   * that is often this machine's own dial, whose answer is still under way.
+   */
+  boolean isSecondary(SyncSession session) {
+    OutgoingHandshake dial = dials.find(session.getPeer());
+    return sessions.isSecondary(session)
+        || (dial != null
+            && !dial.getChannel().hasDialFailed()
+            && !sessions.isOpenedByGreaterId(session)
+            && !loop.pollDeadline(
+                session.getStartMillis() + session.getChannel().getStream().getRoundTripMillis()));
+  }
+
   /** An author sends a backlog that is all its own unasked, on the session that both ends keep. */
   private boolean isPushedOnPrimary(BacklogSource source) {
-    return sessions.isSecondary(source.session)
+    return isSecondary(source.session)
         && source.offeredSequences.keySet().stream()
             .allMatch(chain -> chain.author().equals(source.session.getPeer()));
   }

@@ -202,7 +202,7 @@ public final class SendPolicy {
         ownPercent >= 100
             && offeredPosition <= sender.getPosition()
             && !durability.isStoredByPeer(state.getLastOwnPosition(false))
-            && !sessions.isSecondary(session);
+            && !backlogs.isSecondary(session);
     if (peerPulls && (unoffered || sender.hasSent(requestedPosition))) {
       sendOffer(session, endPosition);
     }

@@ -152,7 +152,7 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
         > 1;
   }
 
-  private boolean isOpenedByGreaterId(SyncSession session) {
+  boolean isOpenedByGreaterId(SyncSession session) {
     return session.getChannel().isConnected() == (state.getSelf().compareTo(session.getPeer()) > 0);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,29 @@ class BacklogPullTest {
           return rows.equals(second.disk.getRows());
         });
     assertThat(receiver.getReceivedBytes(second)).isLessThan(ROW_COUNT * ROW_BYTES * 11L / 10);
+  }
+
+  /** Each end sees the other's dial before the answer to its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void authorSendsItsBacklogOnceToAPeerThatItHasDialedToo(boolean hasGreaterId) {
+    TestGroup slow = new TestGroup(0, 900);
+    List<TestMachine> members = slow.addMembers(2);
+    members.sort(Comparator.comparing(member -> member.identity.getId()));
+    TestMachine author = members.get(hasGreaterId ? 1 : 0);
+    TestMachine receiver = members.get(hasGreaterId ? 0 : 1);
+    slow.founder.powerOff();
+    slow.network.isolateMachine(author.transport);
+    author.writeRows("row", ROW_COUNT, ROW_BYTES);
+    slow.waitUntilQuiet();
+    long initialBytes = receiver.getReceivedBytes(author);
+
+    slow.network.healAllLinks();
+    slow.assertConvergence(8_000, members);
+    slow.waitUntilQuiet();
+
+    assertThat(receiver.getReceivedBytes(author) - initialBytes)
+        .isLessThan(ROW_COUNT * ROW_BYTES * 11L / 10);
   }
 
   @Test

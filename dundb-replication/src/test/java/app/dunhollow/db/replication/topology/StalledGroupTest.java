@@ -153,7 +153,6 @@ class StalledGroupTest {
   }
 
   @Test
-  @ExpectedToFail("A backlog adds its transfer time to a heal that already takes over 7 s")
   void backlogOfUnderFourSecondsConvergesWithinTheHealLimit() {
     TestGroup group = new TestGroup(0, 900);
     List<TestMachine> devices = List.of(group.addMember(), group.addMember(), group.founder);
