@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedMigrationTest extends TwoDeviceFixture {
 
@@ -56,6 +57,71 @@ class NamedMigrationTest extends TwoDeviceFixture {
     assertThat(first.migrate("2", script)).isFalse();
     assertThat(listConflicts(first)).isEmpty();
     assertThat(listConflicts(second)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "name TEXT UNIQUE, detail) | tag, minutes | [[null], [null], [pets], [pets], [walk]]",
+        "name TEXT NOT NULL UNIQUE, detail) | tag, id | [[pets], [pets], [walk]]",
+        "name TEXT NOT NULL COLLATE NOCASE UNIQUE, detail) | tag, 1 | [[pets], [walk]]",
+        "name NOT NULL, detail); CREATE UNIQUE INDEX names ON tags (name COLLATE NOCASE) | tag, id | [[pets], [walk]]",
+        "name TEXT NOT NULL, detail) | tag, id | [[pets], [pets], [pets], [pets], [walk]]"
+      })
+  void insertOrIgnoreSkipsViolations(String columns, String results, String expectedNames) {
+    first.execute(
+        "INSERT INTO tasks (id, tag, minutes) VALUES ('fish', 'pets', 3), ('bird', 'Pets', 4), ('rent', NULL, 5)");
+    first.migrate(
+        "2",
+        "CREATE TABLE tags (id INTEGER PRIMARY KEY, %s; INSERT OR IGNORE INTO tags (name, detail) SELECT %s FROM tasks"
+            .formatted(columns, results));
+    second.execute(
+        "INSERT INTO tasks (id, tag, minutes) VALUES ('dog', 'pets', 6), ('park', 'walk', 7), ('tax', NULL, 5)");
+
+    assertMigratedRows("SELECT lower(name) FROM tags ORDER BY 1", expectedNames);
+    assertThat(listConflicts(first)).isEmpty();
+  }
+
+  @Test
+  void distinctAppliesToAFunctionOfTheKey() {
+    first.migrate(
+        "2", "CREATE TABLE tags (name); INSERT INTO tags SELECT DISTINCT length(id) FROM tasks");
+    second.execute("INSERT INTO tasks (id) VALUES ('dog')");
+
+    assertMigratedRows("SELECT name FROM tags", "[[3]]");
+  }
+
+  @Test
+  void rowOfSeveralSourcesOutlastsTheDeleteOfOne() {
+    executeSynced("INSERT INTO tasks (id, tag) VALUES ('dog', 'pets')");
+    first.migrate(
+        "2",
+        "CREATE TABLE tags (name TEXT PRIMARY KEY, task_id); INSERT OR IGNORE INTO tags SELECT tag, id FROM tasks");
+    second.execute("DELETE FROM tasks WHERE id = 'dog'");
+
+    assertMigratedRows("SELECT name FROM tags", "[[pets]]");
+  }
+
+  @Test
+  @ExpectedToFail("A result does not depend on the other rows of its table")
+  void insertOrIgnoreSkipsTheUniqueValueOfAnEarlierRow() {
+    executeSynced(
+        "CREATE TABLE tags (id INTEGER PRIMARY KEY, name TEXT UNIQUE); INSERT INTO tags (name) VALUES ('pets')");
+    first.migrate("2", "INSERT OR IGNORE INTO tags (name) SELECT tag FROM tasks");
+
+    assertMigratedRows("SELECT name FROM tags", "[[pets]]");
+  }
+
+  @Test
+  @ExpectedToFail("A derived key depends on the bytes of the values, not on their collation")
+  void distinctUsesTheCollation() {
+    first.execute("INSERT INTO tasks (id, tag) VALUES ('bird', 'Pets')");
+    first.migrate(
+        "2",
+        "CREATE TABLE tags (name); INSERT INTO tags SELECT DISTINCT tag COLLATE NOCASE FROM tasks");
+
+    assertMigratedRows("SELECT lower(name) FROM tags", "[[pets]]");
   }
 
   @Test
@@ -342,6 +408,9 @@ class NamedMigrationTest extends TwoDeviceFixture {
         "INSERT INTO t (name) SELECT a.tag FROM tasks a JOIN tasks b ON a.id < b.id | read tasks in a join",
         "INSERT INTO t (name) SELECT a.tag FROM tasks a JOIN json_each('[1]') ON true, tasks b | read tasks in a join",
         "INSERT INTO t (name) SELECT tag FROM tasks UNION ALL SELECT 'none' | read tasks in a join",
+        "INSERT INTO t (name) SELECT (SELECT 1 + max(minutes)) FROM tasks | use max",
+        "INSERT INTO t (name) SELECT tag FROM json_each('[1]') LEFT JOIN tasks ON minutes = value | read tasks in a join",
+        "INSERT INTO t (name) SELECT tag FROM tasks RIGHT JOIN json_each('[1]') ON minutes = value | use RIGHT JOIN",
         "REPLACE INTO t (name) SELECT tag FROM tasks | replace rows",
         "INSERT INTO tasks (id) SELECT tag FROM tasks | into that table",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t (name, at DEFAULT CURRENT_TIMESTAMP); INSERT INTO t (name) SELECT tag FROM tasks | which is no constant",

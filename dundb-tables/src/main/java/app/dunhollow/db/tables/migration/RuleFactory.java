@@ -14,6 +14,7 @@ import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.InsertClauses;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementNames;
 import app.dunhollow.db.tables.sql.TokenStream;
@@ -156,6 +157,28 @@ public final class RuleFactory {
     Set<String> columnIds = new HashSet<>(outputIds.keySet());
     columnIds.addAll(target.getDefinition().keyIds());
     String sql = getQuerySql(statement);
+    Map<String, String> uniqueColumns =
+        statement.insertsIfAbsent()
+            ? IgnoredRows.findUniqueColumns(catalog, target, outputIds.keySet())
+            : Map.of();
+    Set<String> notNullIds = new HashSet<>(outputIds.keySet());
+    notNullIds.removeIf(
+        id -> !statement.conflictPolicy().equals("ignore") || !target.resolveColumn(id).notNull());
+    List<String> results = listResultColumns(sql);
+    boolean isDistinct = createGuard(sql, catalog).isDistinct();
+    Set<String> identityIds = uniqueColumns.keySet();
+    if (outputIds.keySet().containsAll(target.getDefinition().keyIds())) {
+      identityIds = Set.copyOf(target.getDefinition().keyIds());
+    } else if (isDistinct) {
+      // A function can map several source keys to one value.
+      results.replaceAll(result -> result.contains("(") ? "NULL" : result);
+    }
+    List<String> listedIds = List.copyOf(outputIds.keySet());
+    String identitySql =
+        "SELECT "
+            + (identityIds.isEmpty() || results.size() != listedIds.size()
+                ? String.join(", ", results)
+                : Names.joinSql(identityIds, ", ", id -> results.get(listedIds.indexOf(id))));
     return new RowRule(
         ruleId,
         stage,
@@ -167,11 +190,11 @@ public final class RuleFactory {
             : toSourceTable(sql, source),
         source == null ? Map.of() : listInputs(sql, source),
         target.getId(),
-        selectColumns(target, columnIds),
+        IgnoredRows.addConstraints(selectColumns(target, columnIds), uniqueColumns, notNullIds),
         outputIds,
         source == null
-            || (!copiesKey(sql, source)
-                && (createGuard(sql, catalog).isDistinct()
+            || (!listNamedColumns(identitySql, source).containsAll(source.getDefinition().keyIds())
+                && (isDistinct
                     || (statement.insertsIfAbsent() && canCollide(target, outputIds.keySet())))),
         fillsNewTable);
   }
@@ -196,11 +219,17 @@ public final class RuleFactory {
         || !UniqueKey.listKeys(catalog, target).isEmpty();
   }
 
-  private static boolean copiesKey(String sql, CatalogTable source) {
+  /** Returns the result columns of the first outermost SELECT of {@code sql}, if it has one. */
+  private static List<String> listResultColumns(String sql) {
     TokenStream tokens = new TokenStream(sql);
-    tokens.skipUntil("FROM");
-    return listNamedColumns(tokens.getTextFrom(0), source)
-        .containsAll(source.getDefinition().keyIds());
+    tokens.skipUntil("SELECT");
+    List<String> results = new ArrayList<>();
+    while (tokens.accept("SELECT") || tokens.accept(",")) {
+      int startIndex = tokens.getIndex();
+      tokens.skipUntil(",", "FROM", "UNION");
+      results.add(tokens.getTextFrom(startIndex));
+    }
+    return results;
   }
 
   private CatalogTable checkRowStatement(ParsedStatement statement) {

@@ -57,6 +57,9 @@ public final class RuleGuard {
     final String function;
     boolean isSubquery;
     boolean isInSourceList;
+    boolean hasSource;
+    boolean hasOuterJoin;
+    @Nullable String aggregate;
     int argumentCount;
 
     Scope(String function, boolean isSubquery) {
@@ -144,10 +147,19 @@ public final class RuleGuard {
     if (isSource && token.type() != Token.Type.SYMBOL && !next.matches(".") && isTable.test(name)) {
       if (scopes.size() > 1
           || previous.matches("IN")
+          || scope.hasOuterJoin
           || (selectCount == 0 && !sourceNames.isEmpty())) {
         throw createJoinRefusal(name);
       }
       sourceNames.add(name);
+    }
+    // An outer join can return a row that depends on all of the table's rows.
+    if (scopes.size() == 1 && scope.isInSourceList) {
+      boolean isJoin = next.matchesAny("JOIN", "OUTER");
+      if (isJoin && token.matchesAny("RIGHT", "FULL")) {
+        throw createAggregateRefusal(token.value() + " JOIN");
+      }
+      scope.hasOuterJoin |= isJoin && token.matches("LEFT");
     }
   }
 
@@ -162,12 +174,14 @@ public final class RuleGuard {
       inner.argumentCount = next.matches(")") ? 0 : 1;
       scopes.push(inner);
     } else if (token.matches(")") && scopes.size() > 1) {
-      checkArgumentCount(scopes.pop());
+      checkClosedScope(scopes.pop());
     } else if (token.matches(",")) {
       scope.argumentCount++;
     } else if (token.matchesAny("FROM", "JOIN")) {
       scope.isInSourceList = true;
+      scope.hasSource = true;
     } else if (token.matchesAny("SELECT", "SET", "WHERE", "ORDER", "GROUP")) {
+      scope.hasOuterJoin = false;
       scope.isInSourceList = false;
     }
     if (scopes.size() == 1) {
@@ -178,15 +192,21 @@ public final class RuleGuard {
     }
   }
 
-  private static void checkArgumentCount(Scope call) {
+  private void checkClosedScope(Scope call) {
     if (TIME_FUNCTIONS.contains(call.function)
         && call.argumentCount <= (call.function.equals("strftime") ? 1 : 0)) {
       throw createClockRefusal();
     }
-    if (!call.isSubquery
-        && call.argumentCount == 1
-        && List.of("min", "max").contains(call.function)) {
-      throw createAggregateRefusal(call.function);
+    boolean isAggregate =
+        AGGREGATES.contains(call.function)
+            || (call.argumentCount == 1 && List.of("min", "max").contains(call.function));
+    String aggregate = isAggregate ? call.function : call.hasSource ? null : call.aggregate;
+    // In a subquery without FROM, an aggregate of an outer column aggregates the outer query.
+    if (aggregate != null) {
+      if (!getScope().isSubquery) {
+        throw createAggregateRefusal(aggregate);
+      }
+      getScope().aggregate = aggregate;
     }
   }
 

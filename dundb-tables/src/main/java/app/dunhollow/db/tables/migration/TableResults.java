@@ -245,6 +245,10 @@ final class TableResults {
     List<String> columnIds = new ArrayList<>(rule.outputIds().keySet());
     int rowIndex = 0;
     for (List<@Nullable Object> row : evaluator.evaluateRow(sourceKey, state)) {
+      if (IgnoredRows.violatesNotNull(rule.target(), columnIds, row)) {
+        rowIndex++;
+        continue;
+      }
       Map<String, @Nullable Object> values = new LinkedHashMap<>();
       for (int index = 0; index < row.size(); index++) {
         if (!rule.target().keyIds().contains(columnIds.get(index))) {
@@ -252,8 +256,9 @@ final class TableResults {
         }
       }
       BinaryWriter origin = new BinaryWriter();
-      if (rule.isDistinct() && !sourceKey.isEmpty()) {
-        row.forEach(origin::writeValue);
+      List<@Nullable Object> identity = IgnoredRows.findIdentity(rule.target(), columnIds, row);
+      if (identity != null && rule.isDistinct() && !sourceKey.isEmpty()) {
+        identity.forEach(origin::writeValue);
       } else {
         origin.writeBytes(sourceKey);
         origin.writeNumber(rowIndex++);
