@@ -12,7 +12,7 @@ one (single runs of 42a1f311 on a busy machine). Closing groups is easy. The dif
 | Which groups close? | The least recently used beyond 12, so 99% of the devices never have a dormant group. | Every idle group: an open one reacts a round trip sooner, and keeps its paths to members. |
 | How is a write never stranded? | Only a synced, replicated group without a near deadline gets a record. Its deletion is synced before the file opens. | A flag for pending writes: it costs an fsync per write, and its loss is silent. Here a lost record only opens the group. |
 | What if an earlier release writes? | The record holds the file's size and time, and is void beside a WAL. | |
-| Which hosts watch? | A majority, which shares a host with every replicated entry's majority. | One host: it would have to prove that it is in sync with the others, so the loss of any host would open all groups of all devices. |
+| Which hosts watch? | A majority, which shares a host with every replicated entry's majority; after 3 s [all](bugs/dormant-group-misses-writes.md). | One host: it would have to prove that it is in sync with the others, so the loss of any host would open all groups of all devices. |
 | What does the host check? | Eight bytes of the frontier digest that it already stores, by one read. | Membership: it needs the head record, and the digest is already a secret of the members. |
 | What if the hosts are down? | A group with another dialable member opens, as it always did. | Staying closed: members could no longer converge without hosts. |
 | What if a host keeps reporting a change? | The delay before the next closing doubles while the digest stays the same. | |

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,18 @@ public interface HostPolicy {
       return otherHosts.subList(1, 2);
     }
     return isUnreachable(otherHosts.get(1).id()) ? otherHosts.subList(0, 1) : otherHosts;
+  }
+
+  /** Applies the rule of {@code HostCatchUp} for a group that needs no session to catch up. */
+  default boolean hasCaughtUp(GroupId groupId, MachineId self) {
+    HostEpoch epoch = getEpoch();
+    if (epoch.hasCaughtUp(groupId)) {
+      return true;
+    }
+    List<Endpoint> otherHosts = new ArrayList<>(getHostList().selectHosts(groupId));
+    otherHosts.removeIf(host -> host.id().equals(self));
+    return omitUnreachableHost(otherHosts).stream()
+        .allMatch(host -> epoch.isCoveredBySummaries(groupId, host.id()));
   }
 
   /** Returns how many bytes of log the group may store. */

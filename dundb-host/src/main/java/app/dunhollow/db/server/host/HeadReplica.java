@@ -516,12 +516,8 @@ final class HeadReplica {
     return store;
   }
 
-  /** Applies the rule of {@code HostCatchUp} for a group that needs no session to catch up. */
   private boolean hasCaughtUp() {
-    HostEpoch present = policy.getEpoch();
-    return present.hasCaughtUp(groupId)
-        || policy.omitUnreachableHost(listOtherHosts()).stream()
-            .allMatch(host -> present.isCoveredBySummaries(groupId, host.id()));
+    return policy.hasCaughtUp(groupId, machine.identity().getId());
   }
 
   private List<Endpoint> listOtherHosts() {

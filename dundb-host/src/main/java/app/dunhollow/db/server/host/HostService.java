@@ -99,8 +99,10 @@ public final class HostService implements MeterBinder {
             machine.environment().scheduler(),
             groupId ->
                 policy.getHostList().selectHostIds(groupId).contains(self)
+                        && policy.hasCaughtUp(groupId, self)
                     ? storage.findDigest(groupId)
-                    : null);
+                    : null,
+            startupGate::awaitsComparison);
     policy.setWatchServer(watchServer);
     maintenance.startTasks(watchServer::handleDigestChange);
     machine.network().acceptStreams(this::acceptStream);

@@ -97,7 +97,8 @@ final class StartupGate implements PeerNetwork.StreamAcceptor {
     }
   }
 
-  private boolean awaitsComparison(GroupId groupId) {
+  /** Returns whether this host still expects another owner's first summaries of this epoch. */
+  boolean awaitsComparison(GroupId groupId) {
     List<MachineId> owners = new ArrayList<>(policy.getHostList().selectHostIds(groupId));
     if (!owners.remove(machine.identity().getId())) {
       return false;

@@ -14,12 +14,19 @@ final class GroupWatch {
   /** A restart of a host, or a change of the network, need not open every group. */
   static final long FAILURE_DELAY_MILLIS = 1_000;
 
+  /**
+   * A host that is cut off from the others can hold entries that no majority has. A short sync ends
+   * before this, and so saves the bytes of the remaining hosts.
+   */
+  private static final long ALL_HOSTS_DELAY_MILLIS = 3_000;
+
   private final GroupId groupId;
   private final DormantRecord record;
   private final List<HostWatch> hosts;
   private final List<Cancellable> registrations;
   private final GroupWatcher.Listener listener;
   private GroupWatcher.Status status = GroupWatcher.Status.UNCONFIRMED;
+  private long startMillis = Long.MAX_VALUE;
   private long failedSinceMillis = Long.MAX_VALUE;
 
   GroupWatch(
@@ -53,13 +60,16 @@ final class GroupWatch {
   }
 
   /**
-   * Watches at the best-ranked hosts until a majority of them works, and returns false if the group
-   * must open instead. Without other members to dial, it has nothing to gain from that.
+   * Watches at the best-ranked hosts until a majority of them works, and later at all. Returns
+   * false if the group must open instead. Without other members to dial, it has nothing to gain
+   * from that.
    */
   boolean selectHosts(EventLoop loop) {
+    startMillis = Math.min(startMillis, loop.getNowMillis());
+    boolean needsAllHosts = loop.pollDeadline(startMillis + ALL_HOSTS_DELAY_MILLIS);
     int workingCount = 0;
     for (HostWatch host : hosts) {
-      if (workingCount < getMajority()) {
+      if (needsAllHosts || workingCount < getMajority()) {
         host.addGroup(this);
       }
       workingCount += host.hasGroup(this) && !host.hasFailed() ? 1 : 0;

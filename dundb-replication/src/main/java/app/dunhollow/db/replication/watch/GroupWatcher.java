@@ -19,8 +19,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Stands in for the replicas of a device's dormant groups: it watches each group at a majority of
- * its hosts, keeps the device reachable at the group's relays, and tells when the group must open.
+ * Stands in for the replicas of a device's dormant groups: it watches each group at its hosts,
+ * keeps the device reachable at the group's relays, and tells when the group must open.
  * Thread-safe; no method blocks.
  */
 public final class GroupWatcher {

@@ -13,14 +13,18 @@ import app.dunhollow.db.replication.proto.WatchReply;
 import app.dunhollow.db.replication.proto.WatchRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +46,11 @@ public final class WatchServer {
   /** Further groups of a stream are reported as changed, so their device keeps them open. */
   static final int MAX_GROUPS_PER_STREAM = 10_000;
 
+  private static final long COMPARISON_POLL_MILLIS = 50;
+
   private final Scheduler scheduler;
   private final Function<GroupId, @Nullable ByteString> findDigest;
+  private final Predicate<GroupId> awaitsComparison;
 
   /** The lists are immutable. */
   private final Map<GroupId, List<DeviceWatch>> watches = new ConcurrentHashMap<>();
@@ -53,16 +60,22 @@ public final class WatchServer {
 
   /**
    * {@code findDigest} may block. It returns bytes that start with the digest of the group's stored
-   * frontier, or null unless this host stores and owns the group.
+   * frontier, or null unless this host stores and owns the group, and has caught up on it. A
+   * request waits while {@code awaitsComparison} holds for one of its groups.
    */
-  public WatchServer(Scheduler scheduler, Function<GroupId, @Nullable ByteString> findDigest) {
+  public WatchServer(
+      Scheduler scheduler,
+      Function<GroupId, @Nullable ByteString> findDigest,
+      Predicate<GroupId> awaitsComparison) {
+    this.awaitsComparison = awaitsComparison;
     this.scheduler = scheduler;
     this.findDigest = findDigest;
   }
 
   public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
     DeviceWatch watch = new DeviceWatch(stream);
-    watch.executor.execute(() -> watch.handleRequest(openingMessage.substring(HEADER.size())));
+    watch.executor.execute(
+        () -> watch.queueRequest(openingMessage.substring(HEADER.size()), () -> {}));
     return watch;
   }
 
@@ -80,10 +93,16 @@ public final class WatchServer {
     return () -> requestedDevices.remove(groupId, devices);
   }
 
+  private record PendingRequest(ByteString message, Runnable releaseBytes) {}
+
   private final class DeviceWatch implements StreamListener {
     private final PeerStream stream;
     private final SerialExecutor executor = new SerialExecutor(scheduler);
     private final Map<GroupId, ByteString> digests = new HashMap<>();
+
+    /** Unanswered, oldest first. The stream's flow control limits them. */
+    private final Queue<PendingRequest> requests = new ArrayDeque<>(1);
+
     private boolean closed;
 
     DeviceWatch(PeerStream stream) {
@@ -92,11 +111,7 @@ public final class WatchServer {
 
     @Override
     public void onMessage(ByteString message) {
-      executor.execute(
-          () -> {
-            handleRequest(message);
-            stream.releaseBytes(message.size());
-          });
+      executor.execute(() -> queueRequest(message, () -> stream.releaseBytes(message.size())));
     }
 
     @Override
@@ -113,14 +128,36 @@ public final class WatchServer {
     @Override
     public void onWritable() {}
 
-    private void handleRequest(ByteString message) {
+    private void queueRequest(ByteString message, Runnable releaseBytes) {
+      requests.add(new PendingRequest(message, releaseBytes));
+      if (requests.size() == 1) {
+        answerRequests();
+      }
+    }
+
+    private void answerRequests() {
       try {
-        if (!closed) {
-          answerRequest(WatchRequest.parseFrom(message));
+        while (!closed && !requests.isEmpty()) {
+          WatchRequest request = WatchRequest.parseFrom(requests.element().message());
+          if (mustWait(request.getAddedGroups())) {
+            executor.schedule(COMPARISON_POLL_MILLIS, this::answerRequests);
+            return;
+          }
+          answerRequest(request);
+          requests.remove().releaseBytes().run();
         }
       } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
         close();
       }
+    }
+
+    /** Reporting the groups as changed instead would open all of them after each restart. */
+    private boolean mustWait(ByteString added) {
+      int groupCount = Math.min(added.size() / ADDED_GROUP_LENGTH, MAX_GROUPS_PER_REQUEST);
+      return IntStream.range(0, groupCount)
+          .map(index -> index * ADDED_GROUP_LENGTH)
+          .mapToObj(offset -> new GroupId(added.substring(offset, offset + GroupId.LENGTH)))
+          .anyMatch(awaitsComparison);
     }
 
     private void answerRequest(WatchRequest request) {

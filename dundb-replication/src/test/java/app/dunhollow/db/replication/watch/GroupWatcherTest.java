@@ -86,6 +86,18 @@ class GroupWatcherTest {
     assertThat(watches).filteredOn(watch -> watch.openDue).containsExactly(changed);
   }
 
+  /** The host may be cut off from the others, and an open group would then fetch from it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void changeOnOneHostOpensItsGroup(int hostIndex) {
+    TestWatch watch = new TestWatch(false, DAY_MILLIS);
+    scheduler.advanceTime(1_000);
+
+    hosts.get(hostIndex).changeGroup(watch.groupId);
+
+    assertThat(scheduler.runUntil(() -> watch.openDue, 4_000)).isTrue();
+  }
+
   @Test
   void hostOpensAnUnchangedGroupOnlyOnTheDevicesThatItRequests() {
     List<TestWatch> watches = addWatches(2);
@@ -240,7 +252,8 @@ class GroupWatcherTest {
               groupId -> {
                 lookupCount++;
                 return digests.get(groupId);
-              });
+              },
+              groupId -> false);
       PeerNetwork process = transport.startProcess(identity, environment);
       process.acceptStreams((stream, opening) -> server.acceptStream(stream, opening));
     }
