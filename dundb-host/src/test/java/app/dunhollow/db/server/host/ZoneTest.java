@@ -2,15 +2,19 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.membership.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ZoneTest {
   private static final int ZONE_COUNT = 3;
@@ -95,6 +99,30 @@ class ZoneTest {
     founder.awaitReplicated();
     assertThat(founder.replica.getMembership().getHosts())
         .isEqualTo(fleet.hostList.selectHosts(founder.groupId));
+  }
+
+  @Test
+  @ExpectedToFail("Restarted admitters need the host that has given up the group")
+  void limitedInvitationsSurviveARollingRestartAndNewZones() {
+    List<VirtualDevice> founders = foundGroups(fleet.credential);
+    InvitationOptions singleUse =
+        new InvitationOptions(Role.WRITER, InvitationOptions.DEFAULT.lifetimeMillis(), 1, false);
+    founders.forEach(founder -> founder.createInvitation(singleUse));
+    fleet.scheduler.advanceTime(5_000);
+    for (VirtualFleet.VirtualHost host : fleet.hosts) {
+      host.kill();
+      host.start();
+      fleet.awaitSettled(founders);
+    }
+    publishZones();
+    fleet.awaitSettled(founders);
+
+    List<VirtualDevice> joiners = founders.stream().map(VirtualDevice::startJoiner).toList();
+    fleet.scheduler.advanceTime(20_000);
+
+    assertThat(joiners)
+        .extracting(joiner -> joiner.replica.getStatus().state())
+        .containsOnly(JoinState.WRITABLE);
   }
 
   private List<VirtualDevice> foundGroups(FleetCredential credential) {
