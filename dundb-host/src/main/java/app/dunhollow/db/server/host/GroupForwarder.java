@@ -19,6 +19,9 @@ final class GroupForwarder implements EntryForwarder {
   /** More belongs in a session, whose flow control does not delay the other groups. */
   private static final int MAX_APPEND_BYTES = 64 * 1024;
 
+  /** So many appends leave without a delay after one from another owner. */
+  private static final int PROMPT_APPEND_COUNT = 16;
+
   /** A prefix of the log, and the number of the append that ended with it. */
   private record SentPrefix(long appendNumber, LogPosition prefix) {}
 
@@ -39,6 +42,7 @@ final class GroupForwarder implements EntryForwarder {
   private final Map<MachineId, SentPrefix> storedPrefixes = new HashMap<>(0);
   private LogPosition sentPrefix = LogPosition.getDefaultInstance();
   private long appendCount;
+  private long promptUntilAppendCount;
   private int pendingCount;
   private boolean failed;
 
@@ -87,7 +91,7 @@ final class GroupForwarder implements EntryForwarder {
     sentPrefix = prefix;
     SentPrefix sent = new SentPrefix(++appendCount, prefix);
     AppendState state = new AppendState(otherHosts.size());
-    Endpoint spareHost = sender.selectSpareHost(otherHosts);
+    Endpoint spareHost = mayDelayAppends() ? sender.selectSpareHost(otherHosts) : null;
     for (Endpoint host : otherHosts) {
       pendingCount++;
       sender.sendAppend(
@@ -115,6 +119,16 @@ final class GroupForwarder implements EntryForwarder {
     boolean hasFailed = failed;
     failed = false;
     return hasFailed;
+  }
+
+  /** Records that devices write to another owner too. */
+  void recordReceivedAppend() {
+    promptUntilAppendCount = appendCount + PROMPT_APPEND_COUNT;
+  }
+
+  /** Returns false if a delayed append would probably cross another owner's, which fails both. */
+  boolean mayDelayAppends() {
+    return appendCount >= promptUntilAppendCount;
   }
 
   boolean hasFailed() {

@@ -194,7 +194,9 @@ final class HeadReplica {
     }
     updateHead(join.head());
     forwardingMillis = Math.min(forwardingMillis, getNowMillis() + ADMISSION_DELAY_MILLIS);
-    forwardingDue |= join.head().log().getEnd() - passedLogEnd >= MAX_DELAYED_ENTRY_COUNT;
+    forwardingDue |=
+        !forwarder.mayDelayAppends()
+            || join.head().log().getEnd() - passedLogEnd >= MAX_DELAYED_ENTRY_COUNT;
     if (pacer == null) {
       pacer = new FanOutPacer(machine.environment().clock());
     }

@@ -144,15 +144,17 @@ final class HostedGroup implements ReplicaListener {
   /** See {@link HostedGroups#appendFromHost}. Returns false if the group is closed. Any thread. */
   boolean tryAppendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
     return tryExecute(
-        () ->
-            dispatchEvent(
-                () -> head.tryAppendFromHost(host, append, callback),
-                () -> {
-                  var unused =
-                      replica
-                          .appendFromHost(host, append.getEntriesList(), append.getFrontierHash())
-                          .thenAccept(callback);
-                }));
+        () -> {
+          forwarder.recordReceivedAppend();
+          dispatchEvent(
+              () -> head.tryAppendFromHost(host, append, callback),
+              () -> {
+                var unused =
+                    replica
+                        .appendFromHost(host, append.getEntriesList(), append.getFrontierHash())
+                        .thenAccept(callback);
+              });
+        });
   }
 
   /** Acts on a change of the host's policy. Any thread. */

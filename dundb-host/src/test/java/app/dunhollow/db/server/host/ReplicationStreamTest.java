@@ -92,6 +92,20 @@ class ReplicationStreamTest {
   }
 
   @Test
+  void thirdCopyLeavesAtOnceWhileDevicesWriteToTwoOwners() {
+    VirtualDevice member = founder.startJoiner().awaitWritable();
+    fleet.network.cutLinks(member.transport, owners.get(0).transport);
+    fleet.scheduler.advanceTime(20_000);
+    member.writeText("goes to the second owner");
+    fleet.scheduler.advanceTime(20_000);
+
+    timeReplication();
+
+    assertThat(owners.get(2).storage.findDigest(founder.groupId))
+        .isEqualTo(owners.get(0).storage.findDigest(founder.groupId));
+  }
+
+  @Test
   void copyCountsOnlyAfterItsFsync() {
     owners.subList(1, 3).forEach(host -> host.setWriterPaused(true));
     founder.writeText("second");
