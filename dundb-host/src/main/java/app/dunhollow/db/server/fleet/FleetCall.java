@@ -115,6 +115,8 @@ public final class FleetCall implements StreamListener {
 
   private static List<ByteString> listGroupIds(FleetRequest request) {
     return switch (request.getKindCase()) {
+      case TAILS ->
+          request.getTails().getGroupsList().stream().map(GroupSummary::getGroupId).toList();
       case SUMMARIES ->
           request.getSummaries().getGroupsList().stream().map(GroupSummary::getGroupId).toList();
       case SYNC_GROUP_ID -> List.of(request.getSyncGroupId());

@@ -110,6 +110,18 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
                       sendResponse.accept(failure == null);
                     });
       }
+      case TAILS -> {
+        var unused =
+            new TailFetcher(context)
+                .readTails(request.getTails())
+                .whenComplete(
+                    (tails, failure) -> {
+                      if (failure == null) {
+                        response.addAllTails(tails);
+                      }
+                      sendResponse.accept(failure == null);
+                    });
+      }
       case DIGEST_GROUP_ID ->
           maintenance.scrubber.findVerifiedDigest(
               new GroupId(request.getDigestGroupId()),

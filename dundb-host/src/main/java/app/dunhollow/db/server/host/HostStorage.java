@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
@@ -27,6 +28,13 @@ public interface HostStorage extends StorageEngine {
         ? frontierDigest
         : frontierDigest.concat(
             ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(snapshotWeight).array()));
+  }
+
+  /** Returns the {@code snapshotWeight} of {@link #createDigest}, or 0 if there is none. */
+  static long readWeight(ByteString digest) {
+    return digest.size() == Ancestry.DIGEST_LENGTH + Long.BYTES
+        ? digest.substring(Ancestry.DIGEST_LENGTH).asReadOnlyByteBuffer().getLong()
+        : 0;
   }
 
   /**

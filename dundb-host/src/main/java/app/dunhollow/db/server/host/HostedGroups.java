@@ -102,8 +102,14 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     if (policy.isAwaitingRepair(groupId) && !groups.containsKey(groupId)) {
       // The engine would load only to find the same gap.
       callback.accept(false);
-      return;
+    } else {
+      appendRepair(host, append, callback);
     }
+  }
+
+  /** Like {@link #appendFromHost}, also for a group that awaits its repair. */
+  void appendRepair(MachineId host, Append append, Consumer<Boolean> callback) {
+    GroupId groupId = new GroupId(append.getGroupId());
     for (int lookupCount = 0; lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
       if (getGroupForPeer(groupId).tryAppendFromHost(host, append, callback)) {
         return;

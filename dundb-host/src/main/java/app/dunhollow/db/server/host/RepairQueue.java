@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,14 +27,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The groups that this host has to fetch from, or hand over to, other hosts. Groups that it lacks
- * entirely are copied in batches; all other transfers are ordinary sync sessions. Both kinds yield
- * while devices are waiting for this host or for a source. Confined to the maintenance executor.
+ * entirely are copied in batches, and so are missed last entries; all other transfers are sessions.
+ * All yield while devices are waiting for this host or for a source. Confined to the maintenance
+ * executor.
  */
 final class RepairQueue {
   /** Enough concurrent groups to hide round trips and to share fsyncs. */
   private static final int MAX_SESSION_COUNT = 64;
 
   private static final int MIN_SESSION_LIMIT = 2;
+
+  /** One batch is stored while the next is read. */
+  private static final int MAX_TAIL_BATCH_COUNT = 2;
 
   /**
    * Under load, a slot stays unused this long after each transfer, so even a single core is shared.
@@ -54,10 +57,16 @@ final class RepairQueue {
 
   private final MaintenanceContext context;
   private final GroupCopier copier;
+  private final TailFetcher tailFetcher;
   private final Deque<Task> sessionTasks = new ArrayDeque<>();
 
   /** By source, in the order of their turns. No queue is empty. */
-  private final Map<MachineId, Queue<Task>> copyTasks = new LinkedHashMap<>();
+  private final Map<MachineId, Deque<Task>> copyTasks = new LinkedHashMap<>();
+
+  /** Like {@link #copyTasks}, for the stored groups that may lack only their last entries. */
+  private final Map<MachineId, Deque<Task>> tailTasks = new LinkedHashMap<>();
+
+  private int tailBatchCount;
 
   /** Every queued, running or postponed task, and the digest that its source announced. */
   private final Map<Task, ByteString> sourceDigests = new HashMap<>();
@@ -79,6 +88,7 @@ final class RepairQueue {
   RepairQueue(MaintenanceContext context, GroupCopier copier) {
     this.context = context;
     this.copier = copier;
+    tailFetcher = new TailFetcher(context);
   }
 
   /**
@@ -148,15 +158,29 @@ final class RepairQueue {
   private void queueTask(Task task) {
     if (task.source() != null && !sessionOnlyTasks.contains(task) && findDigest(task) == null) {
       copyTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()).add(task);
-    } else if (context.groups().getLoadedGroupIds().contains(task.groupId())) {
-      // Devices may be waiting for its entries.
-      sessionTasks.addFirst(task);
+    } else if (task.source() != null
+        && !sessionOnlyTasks.contains(task)
+        && !ByteString.EMPTY.equals(sourceDigests.get(task))
+        && tailFetcher.canFetchFrom(task.source())) {
+      addByPriority(tailTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()), task);
     } else {
-      sessionTasks.add(task);
+      addByPriority(sessionTasks, task);
+    }
+  }
+
+  private void addByPriority(Deque<Task> queue, Task task) {
+    if (context.groups().getLoadedGroupIds().contains(task.groupId())) {
+      // Devices may be waiting for its entries.
+      queue.addFirst(task);
+    } else {
+      queue.addLast(task);
     }
   }
 
   void startTasks() {
+    while (tailBatchCount < MAX_TAIL_BATCH_COUNT && !tailTasks.isEmpty()) {
+      startTailBatch(tailTasks.keySet().iterator().next());
+    }
     while (batchWindow.hasFreeSlot() && !copier.isBacklogFull() && !copyTasks.isEmpty()) {
       startBatch(copyTasks.keySet().iterator().next());
     }
@@ -185,18 +209,72 @@ final class RepairQueue {
     return waitingTasks == null;
   }
 
-  private void startBatch(MachineId source) {
-    Queue<Task> queue = requireNonNull(copyTasks.remove(source));
+  /**
+   * Marks the next tasks of {@code source} as running, and moves it to the end of {@code queues}.
+   */
+  private List<Task> takeBatch(Map<MachineId, Deque<Task>> queues, MachineId source, int maxSize) {
+    Deque<Task> queue = requireNonNull(queues.remove(source));
     List<Task> batch = new ArrayList<>();
-    while (batch.size() < batchWindow.getBatchSize() && !queue.isEmpty()) {
+    while (batch.size() < maxSize && !queue.isEmpty()) {
       Task task = queue.remove();
       if (tryMarkRunning(task)) {
         batch.add(task);
       }
     }
     if (!queue.isEmpty()) {
-      copyTasks.put(source, queue);
+      queues.put(source, queue);
     }
+    return batch;
+  }
+
+  private void startTailBatch(MachineId source) {
+    Map<GroupId, ByteString> announced = new LinkedHashMap<>();
+    for (Task task : takeBatch(tailTasks, source, TailFetcher.MAX_GROUP_COUNT)) {
+      announced.put(task.groupId(), requireNonNull(sourceDigests.get(task)));
+    }
+    if (announced.isEmpty()) {
+      return;
+    }
+    tailBatchCount++;
+    HostEpoch epoch = context.policy().getEpoch();
+    var unused =
+        tailFetcher
+            .fetchTails(source, announced)
+            .thenAcceptAsync(
+                outcomes -> {
+                  scheduleRelease(context.underLoad().getAsBoolean(), () -> tailBatchCount--);
+                  announced.forEach(
+                      (groupId, digest) ->
+                          finishTail(
+                              new Task(groupId, source),
+                              digest,
+                              requireNonNull(outcomes.get(groupId)),
+                              epoch));
+                  startTasks();
+                },
+                context.executor());
+  }
+
+  private void finishTail(
+      Task task, ByteString announcedDigest, TailFetcher.Outcome outcome, HostEpoch epoch) {
+    if (outcome == TailFetcher.Outcome.UNANSWERED) {
+      postponeTask(task);
+    } else if (outcome == TailFetcher.Outcome.FETCHED
+        && announcedDigest.equals(sourceDigests.get(task))) {
+      epoch.markFetched(task.groupId(), requireNonNull(task.source()));
+      removeTask(task);
+    } else if (!removeUnlessRequired(task)) {
+      // After a later summary, the next tail will do.
+      if (outcome == TailFetcher.Outcome.NEEDS_SESSION) {
+        sessionOnlyTasks.add(task);
+      }
+      queueTask(task);
+    }
+    releaseGroup(task.groupId());
+  }
+
+  private void startBatch(MachineId source) {
+    List<Task> batch = takeBatch(copyTasks, source, batchWindow.getBatchSize());
     if (batch.isEmpty()) {
       return;
     }

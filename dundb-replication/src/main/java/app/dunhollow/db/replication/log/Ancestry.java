@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * inside a branch are in an index on disk.
  */
 public final class Ancestry {
-  private static final int DIGEST_LENGTH = 16;
+  public static final int DIGEST_LENGTH = 16;
 
   private final RecordStore store;
   private final List<BranchRecord> branches;
