@@ -67,7 +67,11 @@ final class DeviceEngine extends SyncEngine {
             new LocalSharing(state, loop, channels, fetchScheduler, repair::scheduleRepair));
     maintenance =
         new MemberMaintenance(
-            state, loop, redemption, new InvitationCloser(state, loop, sessions, expiryClock));
+            state,
+            loop,
+            redemption,
+            new InvitationCloser(state, loop, sessions, expiryClock),
+            durability);
     overwrites = requireNonNull(state.getOverwrites());
     ownCommits = new OwnCommitVerifier(state, loop);
     indirectConfirmations = new IndirectConfirmations(state, loop, sessions, durability, receipts);

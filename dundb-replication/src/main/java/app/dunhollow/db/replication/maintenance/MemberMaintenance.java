@@ -6,6 +6,7 @@ import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.join.MemberRedemption;
+import app.dunhollow.db.replication.progress.Durability;
 import app.dunhollow.db.replication.state.OwnAddresses;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
@@ -33,6 +34,7 @@ public final class MemberMaintenance {
   private final InvitationCloser closer;
   private final List<Cancellable> relayRegistrations = new ArrayList<>();
   private final WriterListings listings;
+  private final AttestationDelay attestations;
   private final AuthorizationOffers authorizations;
   private boolean started;
 
@@ -44,12 +46,17 @@ public final class MemberMaintenance {
   private long rotationMillis = Long.MAX_VALUE;
 
   public MemberMaintenance(
-      ReplicaState state, EventLoop loop, MemberRedemption redemption, InvitationCloser closer) {
+      ReplicaState state,
+      EventLoop loop,
+      MemberRedemption redemption,
+      InvitationCloser closer,
+      Durability durability) {
     this.state = state;
     this.loop = loop;
     this.redemption = redemption;
     this.closer = closer;
     listings = new WriterListings(state);
+    attestations = new AttestationDelay(state, loop, durability);
     authorizations = new AuthorizationOffers(state);
   }
 
@@ -57,6 +64,7 @@ public final class MemberMaintenance {
   public void scheduleDuties() {
     closer.updateInvitations();
     listings.updateListings();
+    attestations.reviewJoiners();
     if (state.getMembership().getRole(state.getSelf()) == null) {
       scheduleGrant();
       return;
@@ -96,6 +104,7 @@ public final class MemberMaintenance {
 
   /** Appends changed addresses, and the records whose delay has passed. */
   public void appendDueRecords() {
+    attestations.pollTimeout();
     if (started && !invitationRelays.equals(state.getInvitationDonors().listRelays())) {
       started = false;
       listings.cancelListings();

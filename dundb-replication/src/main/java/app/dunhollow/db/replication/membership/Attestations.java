@@ -80,6 +80,27 @@ public final class Attestations {
     return attestedIds;
   }
 
+  /**
+   * Returns the devices that a departure has left unconfirmed, and that the attestations of a
+   * majority of the hosts would confirm.
+   */
+  public static Set<MachineId> listAttestableJoiners(Membership membership) {
+    Set<DeviceGrant> unconfirmed = membership.getResolution().unconfirmedGrants;
+    Set<MachineId> joiners = new HashSet<>(0);
+    if (unconfirmed.isEmpty() || membership.getHosts().isEmpty()) {
+      return joiners;
+    }
+    for (Revocation revocation : membership.getGraph().revocations) {
+      if (revocation.isResignation()) {
+        revocation.invitations().stream()
+            .flatMap(invitation -> invitation.admitted.stream())
+            .filter(unconfirmed::contains)
+            .forEach(grant -> joiners.add(grant.device));
+      }
+    }
+    return joiners;
+  }
+
   private boolean isWitness(MachineId self) {
     if (!membership.getHosts().isEmpty()) {
       return membership.isHost(self);

@@ -36,6 +36,7 @@ public final class Durability {
   private final ProgressRecords records;
   private final PeerCursors cursors;
   private ProgressRecord record;
+  private boolean awaitsAttestations;
 
   /** The hosts at the latest {@link #reviewConfirmations}, or null without a founding record. */
   private @Nullable Set<MachineId> hostIds;
@@ -332,7 +333,12 @@ public final class Durability {
     return !state.isHost()
         && state.getGate().isSynced()
         && !state.getMembership().isDeleted()
-        && state.getKeyRing().isGrantNeeded();
+        && (awaitsAttestations || state.getKeyRing().isGrantNeeded());
+  }
+
+  /** While {@code awaiting}, a grant counts as owed to a joiner that may soon be confirmed. */
+  public void setAwaitsAttestations(boolean awaiting) {
+    awaitsAttestations = awaiting;
   }
 
   /** On a device: records that the last item of the log came from {@code peer}. */

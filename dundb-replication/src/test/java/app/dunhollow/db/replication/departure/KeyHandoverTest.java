@@ -27,6 +27,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device that has left grants its keys to the members that lack them, and to nobody else. */
 class KeyHandoverTest {
@@ -53,6 +54,59 @@ class KeyHandoverTest {
     group.assertWithin(timeoutMillis, member.replica.prepareForget()::isDone);
 
     assertThat(member.replica.findForgetRefusal()).isNull();
+  }
+
+  @Test
+  void joinerThatTheHostsAttestLaterReadsAReplicatedWrite() {
+    assertAttestedJoinerReadsWrite(500);
+  }
+
+  @Test
+  @ExpectedToFail("No record says that a host will not attest, so the writer waits only 3 s")
+  void joinerThatAHostAttestsAfterALongOutageReadsAReplicatedWrite() {
+    assertAttestedJoinerReadsWrite(20_000);
+  }
+
+  /** The second attestation can arrive {@code outageMillis} after the writer has the admission. */
+  private static void assertAttestedJoinerReadsWrite(int outageMillis) {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine writer = group.addMember(group.founder, Role.ADMIN);
+    TestMachine inviter = group.addMember(group.founder, Role.ADMIN);
+    Invitation invitation = inviter.createInvitation();
+    group.waitUntilQuiet();
+    group.separateFromFounderAndHosts(List.of(writer, inviter));
+    group.founder.powerOff();
+    TestMachine firstWitness = group.hosts.get(0);
+    TestMachine lateWitness = group.hosts.get(1);
+    TestMachine otherHost = group.hosts.get(2);
+    TestMachine joiner = group.startJoin(invitation);
+    group.partition(
+        List.of(joiner, firstWitness, lateWitness), List.of(writer, inviter, otherHost));
+    group.waitUntilQuiet();
+    inviter.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    inviter.powerOff();
+    writer.writeRow("row");
+    // This host stores the departure before the admission, and so attests nothing.
+    group.network.healLinks(writer.transport, otherHost.transport);
+    group.waitUntilQuiet();
+    group.partition(List.of(lateWitness), List.of(firstWitness, joiner));
+
+    group.network.healLinks(firstWitness.transport, otherHost.transport);
+    group.network.healLinks(firstWitness.transport, writer.transport);
+    group.assertWithin(
+        60_000, () -> writer.replica.getMembership().getDevice(joiner.identity.getId()) != null);
+    for (int millis = 0; !writer.getStatus().replicated(); millis++) {
+      assertThat(millis).as("milliseconds until the write is replicated").isLessThan(30_000);
+      if (millis == outageMillis) {
+        group.network.healAllLinks();
+      }
+      group.scheduler.advanceTime(1);
+    }
+    writer.powerOff();
+    group.healAfterQuietPeriod();
+
+    assertThat(joiner.disk.getRows()).contains("row");
   }
 
   @Test

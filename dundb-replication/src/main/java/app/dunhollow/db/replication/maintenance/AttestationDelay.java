@@ -1,0 +1,56 @@
+package app.dunhollow.db.replication.maintenance;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.channel.EventLoop;
+import app.dunhollow.db.replication.membership.Attestations;
+import app.dunhollow.db.replication.progress.Durability;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays {@code replicated} while the hosts' attestations may still confirm a joiner that a
+ * departure has missed. That joiner is then owed this device's keys, and reads nothing without
+ * them.
+ */
+final class AttestationDelay {
+  /**
+   * A host that has stored the departure first attests nothing, so only a timeout ends the wait.
+   */
+  private static final long TIMEOUT_MILLIS = 3_000;
+
+  private final ReplicaState state;
+  private final EventLoop loop;
+  private final Durability durability;
+
+  /** Null until the first review, whose joiners an earlier process has waited for. */
+  private @Nullable Set<MachineId> awaitedJoiners;
+
+  private long deadlineMillis = Long.MAX_VALUE;
+
+  AttestationDelay(ReplicaState state, EventLoop loop, Durability durability) {
+    this.state = state;
+    this.loop = loop;
+    this.durability = durability;
+  }
+
+  /** Call after each change of the membership. */
+  void reviewJoiners() {
+    Set<MachineId> joiners = Attestations.listAttestableJoiners(state.getMembership());
+    if (joiners.isEmpty()) {
+      deadlineMillis = Long.MAX_VALUE;
+    } else if (awaitedJoiners != null && !awaitedJoiners.containsAll(joiners)) {
+      deadlineMillis = loop.getNowMillis() + TIMEOUT_MILLIS;
+    }
+    awaitedJoiners = joiners;
+    pollTimeout();
+  }
+
+  /** Call in each pass. */
+  void pollTimeout() {
+    if (deadlineMillis != Long.MAX_VALUE && loop.pollDeadline(deadlineMillis)) {
+      deadlineMillis = Long.MAX_VALUE;
+    }
+    durability.setAwaitsAttestations(deadlineMillis != Long.MAX_VALUE);
+  }
+}
