@@ -45,6 +45,24 @@ class NamedMigrationSyncTest {
   }
 
   @Test
+  void importedExportRunsNoMigrationAgain() {
+    String append = "UPDATE chores SET title = title || '!'";
+    Group founder = devices.foundGroup();
+    founder.execute(INSERT_CHORE, "cook");
+    founder.migrate("capitalize", CAPITALIZE);
+    founder.migrate("append", append);
+    founder.exportDatabase(directory.resolve("export.db"));
+
+    Group copy = devices.getDevice("founder").importGroup("Copy", directory.resolve("export.db"));
+
+    assertThat(copy.migrate("append", append)).isFalse();
+    assertThat(copy.getMigrationNames()).containsExactly("capitalize", "append");
+    assertThat(queryColumn(copy, "SELECT title FROM chores")).containsExactly("COOK!");
+    assertThat(queryColumn(copy, "SELECT name FROM sqlite_schema WHERE name LIKE 'dundb%'"))
+        .isEmpty();
+  }
+
+  @Test
   void readerCanOnlySkipAMigration() {
     Group founder = devices.foundGroup();
     founder.execute(INSERT_CHORE, "cook");

@@ -37,6 +37,11 @@ import org.sqlite.SQLiteLimits;
 /** Writes one committed state of a group as a plain SQLite database, in one transaction. */
 public final class DatabaseExporter {
 
+  /** Lists the named migrations, which an imported group must not run again. */
+  static final String MIGRATIONS_TABLE = "dundb_exported_migrations";
+
+  static final String MIGRATIONS_COLUMNS = " (ordinal INTEGER PRIMARY KEY, name TEXT)";
+
   private DatabaseExporter() {}
 
   /** Creates {@code file}, and deletes it again after a failure. Returns {@code file}. */
@@ -81,7 +86,20 @@ public final class DatabaseExporter {
         }
       }
       finishSchema(source, target);
+      copyMigrationNames(source, target);
       target.commit();
+    }
+  }
+
+  private static void copyMigrationNames(TableStore source, Connection target) throws SQLException {
+    for (String name : source.getCatalog().getMigrations().listNames()) {
+      executeStatement(
+          target, "CREATE TABLE IF NOT EXISTS " + MIGRATIONS_TABLE + MIGRATIONS_COLUMNS);
+      try (PreparedStatement insert =
+          target.prepareStatement("INSERT INTO " + MIGRATIONS_TABLE + " (name) VALUES (?)")) {
+        insert.setString(1, name);
+        insert.executeUpdate();
+      }
     }
   }
 

@@ -1,5 +1,8 @@
 package app.dunhollow.db.internal.transfer;
 
+import static app.dunhollow.db.internal.transfer.DatabaseExporter.MIGRATIONS_COLUMNS;
+import static app.dunhollow.db.internal.transfer.DatabaseExporter.MIGRATIONS_TABLE;
+
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -48,6 +51,8 @@ public final class DatabaseImporter implements AutoCloseable {
   /** The CREATE statements, each by the description that an error gives for it. */
   private final Map<String, String> definitions;
 
+  private final boolean hasMigrations;
+
   /**
    * Opens {@code file} read-only; throws {@link InvalidRequestException} if it is neither a
    * database nor a dump.
@@ -73,6 +78,8 @@ public final class DatabaseImporter implements AutoCloseable {
       throw new InvalidRequestException("Cannot import " + file + ": " + e.getMessage(), e);
     }
     source = connection;
+    hasMigrations =
+        definitions.values().remove("CREATE TABLE " + MIGRATIONS_TABLE + MIGRATIONS_COLUMNS);
   }
 
   private static boolean isDump(Path file) throws IOException {
@@ -162,6 +169,15 @@ public final class DatabaseImporter implements AutoCloseable {
             table,
             rows,
             batch -> commitChange(engine, transaction -> transaction.importRows(batch)));
+      }
+    }
+    if (hasMigrations) {
+      for (List<Object> row :
+          source.queryRows(
+              "SELECT CAST(name AS TEXT) FROM "
+                  + MIGRATIONS_TABLE
+                  + " WHERE name NOT NULL ORDER BY ordinal")) {
+        engine.runMigration((String) row.get(0), List.of());
       }
     }
   }
