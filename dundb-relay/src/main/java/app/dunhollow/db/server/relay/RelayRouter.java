@@ -49,6 +49,7 @@ final class RelayRouter implements PacketListener {
     queues = ThreadLocal.withInitial(() -> new FairQueue(getTurnExecutor.get(), clock, onDiscard));
   }
 
+  /** Modifies {@code packet}, and may keep it. */
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
     long nowMillis = clock.getMonotonicMillis();
@@ -59,7 +60,8 @@ final class RelayRouter implements PacketListener {
               ? routes.routeToRegistrations(channel, packet, nowMillis)
               : routes.routeToDialer(registration, packet, nowMillis);
       for (int index = 0; index < hops.size(); index++) {
-        forwardPacket(channel, hops.get(index), packet.clone(), nowMillis);
+        forwardPacket(
+            channel, hops.get(index), hops.size() == 1 ? packet : packet.clone(), nowMillis);
       }
       if (!hops.isEmpty() || registration != null) {
         return;

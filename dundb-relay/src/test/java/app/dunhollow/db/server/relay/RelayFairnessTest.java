@@ -39,7 +39,7 @@ class RelayFairnessTest extends VirtualRelay {
 
     Runnable createArrival() {
       Client dialer = dialers.get(random.nextInt(dialers.size()));
-      return () -> router.onPacket(dialer, packet);
+      return () -> router.onPacket(dialer, packet.clone());
     }
   }
 

@@ -82,7 +82,7 @@ class VirtualRelay {
 
   /** Handles {@code packet} as an idle event loop does. */
   final void receivePacket(PacketChannel channel, byte[] packet) {
-    router.onPacket(channel, packet);
+    router.onPacket(channel, packet.clone());
     while (!turns.isEmpty()) {
       turns.remove().run();
     }
