@@ -229,6 +229,9 @@ public final class EventLoop implements Scheduler {
     /** Guarded by the loop. */
     private int wheelIndex = TimerWheel.NONE;
 
+    /** Whether the task is running, and has not set a new delay. Guarded by the loop. */
+    private boolean expired;
+
     LoopTimer(Runnable task) {
       this.task = task;
     }
@@ -238,9 +241,10 @@ public final class EventLoop implements Scheduler {
       long deadlineMillis = computeDeadlineMillis(delayMillis);
       Selector sleeping;
       synchronized (EventLoop.this) {
-        if (wheelIndex == TimerWheel.NONE) {
+        if (wheelIndex == TimerWheel.NONE || (expired && !Thread.currentThread().equals(thread))) {
           return false;
         }
+        expired = false;
         requireNonNull(thread).timers.moveTimer(wheelIndex, deadlineMillis);
         sleeping = endSleep(deadlineMillis);
       }
@@ -315,14 +319,16 @@ public final class EventLoop implements Scheduler {
         }
       }
       long nowMillis = getNowMillis();
-      for (int count = 0; count < MAX_TASKS_PER_TURN && runTask(pollTimer(nowMillis)); count++) {
-        eventCount++;
+      int timerCount = 0;
+      while (timerCount < MAX_TASKS_PER_TURN && runTimer(nowMillis)) {
+        timerCount++;
       }
       eventCount += runTasks();
       if (runTask(pollTask(backgroundTasks))) {
         runTasks();
       }
-      coalescer.recordEvents(eventCount, nowMillis);
+      // The timers of one millisecond need one wake-up.
+      coalescer.recordEvents(eventCount + Math.min(timerCount, 1), nowMillis);
       if (drained) {
         backlogStartMillis = NO_BACKLOG;
       }
@@ -376,15 +382,26 @@ public final class EventLoop implements Scheduler {
       }
     }
 
-    private @Nullable Runnable pollTimer(long nowMillis) {
+    /** Returns false if no timer is due. */
+    private boolean runTimer(long nowMillis) {
+      LoopTimer timer;
       synchronized (EventLoop.this) {
-        LoopTimer timer = timers.pollExpired(nowMillis);
+        timer = timers.pollExpired(nowMillis);
         if (timer == null) {
-          return null;
+          return false;
         }
-        timer.wheelIndex = TimerWheel.NONE;
-        return timer.task;
+        timer.expired = true;
       }
+      try {
+        timer.task.run();
+      } finally {
+        synchronized (EventLoop.this) {
+          if (timer.expired) {
+            timer.cancel();
+          }
+        }
+      }
+      return true;
     }
 
     private void reportFailure(Throwable failure) {

@@ -43,7 +43,7 @@ final class TimerWheel<T> {
     values.add(null);
   }
 
-  /** Returns the index of the new timer, which is valid until its removal or expiry. */
+  /** Returns the index of the new timer, which is valid until its removal. */
   int addTimer(T value, long deadlineMillis) {
     int index = freeIndex;
     if (index == NONE) {
@@ -87,13 +87,17 @@ final class TimerWheel<T> {
     }
   }
 
-  /** Removes and returns the earliest timer that is due at {@code nowMillis}, if there is one. */
+  /**
+   * Returns the earliest timer that is due at {@code nowMillis}, if there is one. It stays in the
+   * wheel without a deadline, until the caller moves or removes it.
+   */
   @Nullable T pollExpired(long nowMillis) {
     for (long millis = findNextMillis(); millis <= nowMillis; millis = findNextMillis()) {
       cursorMillis = millis;
       int index = heads[toSlot(millis)];
       if (deadlines[index] <= millis) {
-        return removeTimer(index);
+        moveTimer(index, Long.MAX_VALUE);
+        return values.get(index);
       }
       moveTimer(index, deadlines[index]);
     }

@@ -85,7 +85,9 @@ public final class DeadlineTimer {
   private void runTask(long expectedGeneration) {
     synchronized (lock) {
       if (generation == expectedGeneration) {
-        scheduled = null;
+        if (!(scheduled instanceof MovableTimer)) {
+          scheduled = null;
+        }
         deadlineMicros = Long.MAX_VALUE;
         task.run();
       }

@@ -46,9 +46,11 @@ final class Liveness {
   private final RttEstimator rtt;
   private final boolean initiator;
   private final StallMonitor stallMonitor;
+  private final Heartbeats heartbeats;
   private State state = State.HEALTHY;
   private long stateEndMicros = Long.MAX_VALUE;
   private long overdueSinceMicros;
+  private long ackDueMicros = Long.MAX_VALUE;
   private long lastHeardMicros;
   private long lastPacketMicros;
   private long lastRequestMicros;
@@ -64,6 +66,7 @@ final class Liveness {
     this.rtt = rtt;
     this.initiator = initiator;
     stallMonitor = new StallMonitor(context.policy(), rtt);
+    heartbeats = new Heartbeats(initiator, context.followsPeers().get(), nowMicros);
     lastHeardMicros = nowMicros;
     lastRequestMicros = nowMicros;
     lastPacketMicros = nowMicros;
@@ -95,7 +98,9 @@ final class Liveness {
         stallMonitor.setPacketsExpected(packet.getPingsOften(), nowMicros);
       }
     }
-    if (acknowledges || !packet.getOverdue()) {
+    boolean doubtful =
+        heartbeats.recordPacket(packet) && (state != State.HEALTHY || nowMicros >= ackDueMicros);
+    if (acknowledges || !(packet.getOverdue() || doubtful)) {
       lastHeardMicros = nowMicros;
     }
   }
@@ -103,6 +108,7 @@ final class Liveness {
   /** Sets the flags of {@code packet}, which the caller sends at once. */
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
     packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY || isStalled());
+    heartbeats.stampPacket(packet, needsAnswer, nowMicros);
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (initiator) {
       packet.setPingsOften(!isInBackground() && stallMonitor.announcesPings(nowMicros));
@@ -136,6 +142,7 @@ final class Liveness {
 
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
   void updateState(long ackOverdueMicros, PathSet paths, long nowMicros) {
+    ackDueMicros = ackOverdueMicros;
     stallMonitor.updateStall(paths, lastHeardMicros, nowMicros);
     // TCP delays an acknowledgement behind queued data, which is itself a sign of life.
     long lateMicros =
@@ -143,7 +150,10 @@ final class Liveness {
             ? Math.max(ackOverdueMicros, lastHeardMicros + rtt.getTimeoutMicros())
             : ackOverdueMicros;
     long silenceMicros =
-        Math.max(getIntervalMicros() + PING_TOLERANCE_MICROS, rtt.getTimeoutMicros());
+        Math.max(
+            (sendsHeartbeats() ? Heartbeats.PING_INTERVAL_MICROS : getIntervalMicros())
+                + PING_TOLERANCE_MICROS,
+            rtt.getTimeoutMicros());
     long healthyEndMicros = Math.min(lateMicros, lastHeardMicros + silenceMicros);
     List<NetworkPath> previousPaths = activePaths;
     // Writing a reference costs the garbage collector work, even if its value stays.
@@ -187,10 +197,11 @@ final class Liveness {
       if (retryCount < RETRY_COUNT) {
         return overdueSinceMicros + retryCount * RETRY_INTERVAL_MICROS;
       }
-      // Over TCP, the initiator's search probes on new connections instead.
-      if (initiator
-          && lastPacketMicros <= lastRequestMicros
-          && activePaths.stream().allMatch(NetworkPath::isReliable)) {
+      // The initiator's search probes instead: over TCP on new connections, and for its heartbeats.
+      if (lastPacketMicros <= lastRequestMicros
+          && (initiator
+              ? activePaths.stream().allMatch(NetworkPath::isReliable)
+              : sendsHeartbeats())) {
         return Long.MAX_VALUE;
       }
       return Math.max(
@@ -206,11 +217,18 @@ final class Liveness {
             : lastRequestMicros
                 + (!announcedBackground && stallMonitor.needsPingAfter(lastRequestMicros)
                     ? StallMonitor.PING_INTERVAL_MICROS
-                    : PING_INTERVAL_MICROS);
+                    : getForegroundPingIntervalMicros());
     // Only the initiator can replace a path that fails in the middle of the peer's transfer.
     return expectsData && lastRequestMicros <= lastHeardMicros
         ? Math.min(pingMicros, lastHeardMicros + rtt.getTimeoutMicros())
         : pingMicros;
+  }
+
+  /** Returns when the next packet without an answer is due, or {@link Long#MAX_VALUE}. */
+  long getHeartbeatMicros() {
+    return sendsHeartbeats() && state == State.HEALTHY && !isStalled()
+        ? heartbeats.getDueMicros(PING_INTERVAL_MICROS)
+        : Long.MAX_VALUE;
   }
 
   /** Returns when the state changes or a stall begins, unless a packet arrives. */
@@ -231,6 +249,14 @@ final class Liveness {
       state = newState;
     }
     stateEndMicros = endMicros;
+  }
+
+  private boolean sendsHeartbeats() {
+    return heartbeats.isSender() && !isBackgroundAgreed();
+  }
+
+  private long getForegroundPingIntervalMicros() {
+    return heartbeats.isReceiver() ? Heartbeats.PING_INTERVAL_MICROS : PING_INTERVAL_MICROS;
   }
 
   private long getIntervalMicros() {

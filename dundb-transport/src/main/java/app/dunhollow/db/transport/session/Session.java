@@ -372,7 +372,12 @@ final class Session implements PathFinder.Listener {
       (state == Liveness.State.HEALTHY ? usedPaths.subList(0, 1) : usedPaths)
           .forEach(path -> exchange.sendPing(path, nowMicros));
     }
-    return Math.min(liveness.getPingMicros(), liveness.getStateEndMicros());
+    if (nowMicros >= liveness.getHeartbeatMicros()) {
+      exchange.sendAck(usedPaths.get(0), nowMicros);
+    }
+    return Math.min(
+        Math.min(liveness.getPingMicros(), liveness.getHeartbeatMicros()),
+        liveness.getStateEndMicros());
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,23 @@ class EventLoopTest {
     assertThat(takeEvents(1)).containsExactly("moved");
     assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(20_000_000);
     assertThat(moved.trySetDelay(0)).isFalse();
+  }
+
+  @Test
+  void runningTimerRepeatsItselfButNoOtherThreadDoes() throws Exception {
+    CompletableFuture<MovableTimer> timer = new CompletableFuture<>();
+    AtomicInteger runCount = new AtomicInteger();
+    timer.complete(
+        loop.schedule(
+            0,
+            () -> {
+              boolean movedByOther =
+                  CompletableFuture.supplyAsync(() -> timer.join().trySetDelay(0)).join();
+              boolean repeated = runCount.incrementAndGet() < 2 && timer.join().trySetDelay(1);
+              events.add(movedByOther + " " + repeated);
+            }));
+
+    assertThat(takeEvents(2)).containsExactly("false true", "false false");
   }
 
   @Test

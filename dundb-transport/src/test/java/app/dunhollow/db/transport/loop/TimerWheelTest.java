@@ -34,7 +34,7 @@ class TimerWheelTest {
         for (Integer due = wheel.pollExpired(nowMillis);
             due != null;
             due = wheel.pollExpired(nowMillis)) {
-          indexes.remove(due);
+          wheel.removeTimer(indexes.remove(due));
           assertThat(deadlines.remove(due)).isLessThanOrEqualTo(nowMillis);
         }
         long firstMillis = deadlines.values().stream().reduce(Long.MAX_VALUE, Math::min);

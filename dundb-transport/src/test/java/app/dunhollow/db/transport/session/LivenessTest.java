@@ -227,6 +227,10 @@ class LivenessTest extends SlowLinkFixture {
     scheduler.advanceTime(10_000);
     assertThat(opened.suspicionCount + getAccepted().suspicionCount).isZero();
     virtualNetwork.isolateMachine(client.transport);
+    if (peerIsHost) {
+      // A host hears an idle device only every 15 s; see HeartbeatTest.
+      getAccepted().stream.sendMessage(REPLY);
+    }
     waitUntil(() -> opened.suspected && getAccepted().suspected, SUSPICION_MILLIS);
   }
 

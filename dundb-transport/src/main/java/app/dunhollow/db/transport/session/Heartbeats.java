@@ -1,0 +1,81 @@
+package app.dunhollow.db.transport.session;
+
+import app.dunhollow.db.transport.wire.Packet;
+import app.dunhollow.db.transport.wire.PacketOrBuilder;
+
+/**
+ * Lets a host keep an idle session alive with packets that need no answer. Only the device acts on
+ * a failure, so it needs to hear the host often, while the host needs to hear it rarely. That
+ * nearly halves the packets, and a device stays although the host's full socket drops its ping. See
+ * journal/heartbeats.md.
+ */
+final class Heartbeats {
+  /** Between a device's pings, which keep its NAT's mapping and the host's session. */
+  static final long PING_INTERVAL_MICROS = 15_000_000;
+
+  /** All heartbeats of a host leave at multiples of this time, so that they share a wake-up. */
+  private static final long SLOT_MICROS = 40_000;
+
+  private static final long MIN_OFFER_INTERVAL_MICROS = 1_000_000;
+
+  private final boolean initiator;
+  private final boolean onHost;
+  private boolean offerDue;
+  private long nextOfferMicros = Long.MIN_VALUE;
+  private boolean offered;
+  private boolean agreed;
+  private long sentMicros;
+
+  Heartbeats(boolean initiator, boolean onHost, long nowMicros) {
+    this.initiator = initiator;
+    this.onHost = onHost;
+    sentMicros = nowMicros;
+  }
+
+  boolean isSender() {
+    return agreed && !initiator;
+  }
+
+  boolean isReceiver() {
+    return agreed && initiator;
+  }
+
+  /** Returns whether {@code packet} is a heartbeat, which does not show that its sender hears. */
+  boolean recordPacket(Packet packet) {
+    if (!isControl(packet)) {
+      return false;
+    }
+    offered |= packet.getHeartbeats() && initiator && !onHost;
+    agreed |= packet.getHeartbeats() && !initiator && onHost;
+    offerDue = !initiator && onHost && !agreed && packet.getPing() && !packet.getPingsOften();
+    return isReceiver() && !packet.hasAck() && !packet.getPing();
+  }
+
+  /** Sets the flag of {@code packet}, which the caller sends at once. */
+  void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
+    if (initiator && offered && isControl(packet) && needsAnswer) {
+      // If the acceptance is lost, the missing heartbeats make this end overdue.
+      packet.setHeartbeats(!agreed || packet.getOverdue());
+      agreed = true;
+    } else if (offerDue && nowMicros >= nextOfferMicros && isControl(packet)) {
+      packet.setHeartbeats(true);
+      offerDue = false;
+      nextOfferMicros = nowMicros + MIN_OFFER_INTERVAL_MICROS;
+    }
+    if (!packet.getOverdue()) {
+      sentMicros = nowMicros;
+    }
+  }
+
+  /**
+   * Returns when the sender must have sent another packet, at most {@code intervalMicros} later.
+   */
+  long getDueMicros(long intervalMicros) {
+    return Math.floorDiv(sentMicros + intervalMicros, SLOT_MICROS) * SLOT_MICROS;
+  }
+
+  /** A packet with a payload has no room for the flag. */
+  private static boolean isControl(PacketOrBuilder packet) {
+    return packet.getSegmentsCount() == 0 && !packet.hasRepair() && packet.getPadding().isEmpty();
+  }
+}
