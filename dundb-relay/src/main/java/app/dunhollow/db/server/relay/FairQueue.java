@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 
 /**
  * Divides the work of one event loop among shares, by the deficit round robin of RFC 8290. Reading
@@ -21,8 +22,19 @@ final class FairQueue {
   /** Above the queue delay to which a session's rate reacts. */
   static final long MAX_DELAY_MILLIS = 50;
 
+  /**
+   * A share may queue as many packets as remain of this number. The garbage collector copies what
+   * is queued, and its pauses overflow the socket.
+   */
+  private static final int CAPACITY = 4_096;
+
   /** A share's turn, in packets of full size. One system call can send them. */
   private static final int QUANTUM = 8;
+
+  /** A light user's packets may come in pairs. */
+  private static final int MIN_SHARE_CAPACITY = 4;
+
+  private static final Action SEND = PacketChannel::sendPackets;
 
   private static final int COST_PER_TURN = NativeDatagramSocket.MAX_RECEIVE_COUNT;
 
@@ -47,41 +59,95 @@ final class FairQueue {
 
   private final Executor turnExecutor;
   private final Clock clock;
-  private final Runnable onDiscard;
+  private final IntConsumer onDiscard;
   private final Runnable turnTask = this::runTurn;
   private final Map<Object, Share> sharesByKey = new HashMap<>();
   private final Deque<Share> newShares = new ArrayDeque<>();
   private final Deque<Share> oldShares = new ArrayDeque<>();
+
+  /** The sources whose latest packet has met a full share. */
+  private final Map<PacketChannel, Share> sharesByHeavySource = new HashMap<>();
+
+  private int itemCount;
   private int arrivalCount;
+  private int discardCount;
   private boolean turnRequested;
 
   /** {@code turnExecutor} runs a task after the loop has next read its sockets. */
-  FairQueue(Executor turnExecutor, Clock clock, Runnable onDiscard) {
+  FairQueue(Executor turnExecutor, Clock clock, IntConsumer onDiscard) {
     this.turnExecutor = turnExecutor;
     this.clock = clock;
     this.onDiscard = onDiscard;
   }
 
   /**
+   * Returns whether to discard a packet that {@code source} wants forwarded, because the share of
+   * its earlier one is still full. That saves the packet's routing.
+   */
+  boolean tryDiscardEarly(PacketChannel source) {
+    arrivalCount++;
+    Share share = sharesByHeavySource.isEmpty() ? null : sharesByHeavySource.get(source);
+    boolean full = share != null && isFull(share);
+    if (full) {
+      discardCount++;
+    }
+    return full;
+  }
+
+  /** Forwards {@code packet} from {@code source} to {@code destination} later, or discards it. */
+  void addForwarded(
+      Object shareKey,
+      PacketChannel source,
+      PacketChannel destination,
+      byte[] packet,
+      long nowMillis) {
+    Share share = getShare(shareKey);
+    if (!tryAddItem(share, new Item(SEND, destination, packet, 1, nowMillis + MAX_DELAY_MILLIS))) {
+      if (sharesByHeavySource.size() == CAPACITY) {
+        sharesByHeavySource.clear();
+      }
+      sharesByHeavySource.put(source, share);
+    }
+  }
+
+  /**
    * Passes {@code packet} to {@code action} later, or discards it. {@code cost} is 1 for a send.
    */
-  void addPacket(
+  void addRequest(
       Object shareKey,
       Action action,
-      PacketChannel channel,
+      PacketChannel source,
       byte[] packet,
       int cost,
       long nowMillis) {
-    Share share = sharesByKey.get(shareKey);
+    arrivalCount++;
+    tryAddItem(
+        getShare(shareKey), new Item(action, source, packet, cost, nowMillis + MAX_DELAY_MILLIS));
+  }
+
+  private Share getShare(Object key) {
+    Share share = sharesByKey.get(key);
     if (share == null) {
-      share = new Share(shareKey);
-      sharesByKey.put(shareKey, share);
+      share = new Share(key);
+      sharesByKey.put(key, share);
       newShares.add(share);
     }
-    discardExpiredItems(share, nowMillis);
-    share.items.add(new Item(action, channel, packet, cost, nowMillis + MAX_DELAY_MILLIS));
-    arrivalCount++;
+    return share;
+  }
+
+  private boolean tryAddItem(Share share, Item item) {
     requestTurn();
+    if (isFull(share)) {
+      discardCount++;
+      return false;
+    }
+    share.items.add(item);
+    itemCount++;
+    return true;
+  }
+
+  private boolean isFull(Share share) {
+    return share.items.size() >= Math.max(MIN_SHARE_CAPACITY, CAPACITY - itemCount);
   }
 
   private void requestTurn() {
@@ -105,7 +171,13 @@ final class FairQueue {
     } finally {
       if (!sharesByKey.isEmpty()) {
         requestTurn();
+      } else if (!sharesByHeavySource.isEmpty()) {
+        sharesByHeavySource.clear();
       }
+    }
+    if (discardCount > 0) {
+      onDiscard.accept(discardCount);
+      discardCount = 0;
     }
   }
 
@@ -130,7 +202,7 @@ final class FairQueue {
     return 0;
   }
 
-  private static int serveBatch(Share share) {
+  private int serveBatch(Share share) {
     Item first = share.items.getFirst();
     List<byte[]> packets = new ArrayList<>(Math.min(share.items.size(), QUANTUM));
     int cost = 0;
@@ -144,6 +216,7 @@ final class FairQueue {
       cost += item.cost();
     }
     share.deficit -= cost;
+    itemCount -= packets.size();
     first.action().handlePackets(first.channel(), packets);
     return cost;
   }
@@ -151,7 +224,8 @@ final class FairQueue {
   private void discardExpiredItems(Share share, long nowMillis) {
     while (!share.items.isEmpty() && share.items.getFirst().expiryMillis() < nowMillis) {
       share.items.removeFirst();
-      onDiscard.run();
+      itemCount--;
+      discardCount++;
     }
   }
 }

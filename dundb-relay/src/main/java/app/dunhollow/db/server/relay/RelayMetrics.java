@@ -62,6 +62,10 @@ final class RelayMetrics {
     forwardedBytes.increment(byteCount);
   }
 
+  void countDiscardedPackets(int packetCount) {
+    requireNonNull(refusals.get(Refusal.OVERLOADED)).increment(packetCount);
+  }
+
   void countRefusal(Refusal refusal) {
     requireNonNull(refusals.get(refusal)).increment();
   }

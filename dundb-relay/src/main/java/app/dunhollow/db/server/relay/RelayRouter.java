@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,6 @@ final class RelayRouter implements PacketListener {
 
   /** The cost of a request, which may need signature checks, in sends. */
   private static final int REQUEST_COST = 8;
-
-  private static final FairQueue.Action SEND = PacketChannel::sendPackets;
 
   private final Clock clock;
   private final RoutingTable routes;
@@ -45,13 +44,18 @@ final class RelayRouter implements PacketListener {
     routes = new RoutingTable(random);
     metrics = new RelayMetrics(registry, routes, clock);
     registrar = new Registrar(routes, random, metrics, authorizer);
-    Runnable onDiscard = () -> metrics.countRefusal(RelayMetrics.Refusal.OVERLOADED);
+    IntConsumer onDiscard = metrics::countDiscardedPackets;
     queues = ThreadLocal.withInitial(() -> new FairQueue(getTurnExecutor.get(), clock, onDiscard));
   }
 
   /** Modifies {@code packet}, and may keep it. */
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
+    if (RelayPackets.isForwarded(packet)
+        && !channel.isReliable()
+        && queues.get().tryDiscardEarly(channel)) {
+      return;
+    }
     long nowMillis = clock.getMonotonicMillis();
     Registration registration = routes.refreshRegistration(channel, nowMillis);
     if (RelayPackets.isForwarded(packet)) {
@@ -79,7 +83,7 @@ final class RelayRouter implements PacketListener {
               : registration.route.toKey();
       queues
           .get()
-          .addPacket(
+          .addRequest(
               share,
               answer,
               channel,
@@ -113,7 +117,7 @@ final class RelayRouter implements PacketListener {
     } else {
       queues
           .get()
-          .addPacket(hop.registration().getShare(), SEND, destination, packet, 1, nowMillis);
+          .addForwarded(hop.registration().getShare(), source, destination, packet, nowMillis);
     }
   }
 

@@ -203,6 +203,9 @@ final class RelayLoad implements AutoCloseable {
     lightForwardedCount += index < LIGHT_COUNT ? 1 : 0;
     if (endpoint == index) {
       offerPacket(index, packet);
+    } else if (RelayPackets.readInstance(routes[index]) == RelayPackets.ANY_INSTANCE) {
+      // As a device does, which proves its address.
+      routes[index] = RelayPackets.readRoute(packet);
     }
   }
 
