@@ -102,6 +102,7 @@ final class RelayLoad implements AutoCloseable {
     }
   }
 
+  /** Also dials each machine once, so that the phases measure established routes. */
   void registerMachines() throws IOException {
     for (int start = 0; start < identities.length; start += REGISTRATION_WINDOW) {
       int end = Math.min(identities.length, start + REGISTRATION_WINDOW);
@@ -211,6 +212,9 @@ final class RelayLoad implements AutoCloseable {
 
   private void receiveResponse(int index, Response response) throws IOException {
     if (response.hasRegistered()) {
+      if (!registered.get(index)) {
+        dialMachine(index);
+      }
       registered.set(index);
     } else if (response.hasRetryTicket()) {
       Register proof =
