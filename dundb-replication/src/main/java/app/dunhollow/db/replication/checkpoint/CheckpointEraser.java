@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.proto.CheckpointNotice;
 import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.PendingCheckpoint;
 import app.dunhollow.db.replication.quota.HostQuota;
+import app.dunhollow.db.replication.session.HiddenAncestors;
 import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -46,12 +47,19 @@ final class CheckpointEraser {
   private final EventLoop loop;
   private final CheckpointRules rules;
   private final HostQuota quota;
+  private final HiddenAncestors hiddenAncestors;
   private final CheckpointStore checkpoints;
 
   /** The running erasure has passed the items up to here. */
   private long position;
 
-  CheckpointEraser(ReplicaState state, EventLoop loop, CheckpointRules rules, HostQuota quota) {
+  CheckpointEraser(
+      ReplicaState state,
+      EventLoop loop,
+      CheckpointRules rules,
+      HostQuota quota,
+      HiddenAncestors hiddenAncestors) {
+    this.hiddenAncestors = hiddenAncestors;
     this.quota = quota;
     this.state = state;
     this.loop = loop;
@@ -179,6 +187,10 @@ final class CheckpointEraser {
       // A repair has replaced the snapshot by one that no other machine has verified.
       checkpoints.saveRecord(checkpoints.getRecord().toBuilder().clearErasing());
       return;
+    }
+    if (position == 0 && snapshot == state.getSnapshots().getCurrent()) {
+      // Before the comparison, a concurrent snapshot can have been the current one.
+      hiddenAncestors.inferFromTables();
     }
     EntryLog log = state.getLog();
     Coverage coverage = rules.computeCoverage(snapshot);

@@ -61,7 +61,7 @@ public final class Compaction implements SyncComponent {
     proposer =
         new CheckpointProposer(
             state, loop, scheduler, hiddenAncestors, rules, verifier, earlyCheckpoints);
-    eraser = new CheckpointEraser(state, loop, rules, quota);
+    eraser = new CheckpointEraser(state, loop, rules, quota, hiddenAncestors);
     reports = new StorageReports(state, loop, sessions, quota);
   }
 

@@ -66,6 +66,13 @@ public final class RecordRepair {
   /** Schedules the repair of the record of {@code failure}, or rethrows it if there is none. */
   public void scheduleRepair(CorruptRecordException failure) {
     ByteString key = failure.getKey();
+    if (RecordType.CHUNK.matchesKey(key)) {
+      // A download that shares the object must fetch it: no peer may have the older snapshot any
+      // more.
+      state.getSnapshots().getAll().stream()
+          .filter(snapshot -> !snapshot.getState().getComplete())
+          .forEach(snapshot -> snapshot.getObjects().verifyObjects());
+    }
     if (setsByKey.containsKey(key)) {
       return;
     }
