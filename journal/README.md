@@ -21,6 +21,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Comparing digests, deleting old snapshots, and resuming](snapshot-lifecycle.md)
 - [Reusable snapshot chunks: cut by the time of insertion](snapshot-partitions.md)
 - [Invitations and catch-up on reusable snapshots](snapshot-transfer.md)
+- [Compaction: verified checkpoints in a log that keeps its positions](compaction.md)
 - [Could the frontier replace tombstones?](tombstones.md)
 - [Finding a writer that the invitation does not name](writer-lookup.md)
 - [A classroom joins a founder on a slow uplink](founder-redirects.md)

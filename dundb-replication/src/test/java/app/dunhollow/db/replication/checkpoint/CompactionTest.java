@@ -8,7 +8,6 @@ import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
-import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
@@ -28,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CompactionTest {
-  private static final FeatureSet FEATURES = FeatureSet.of(Feature.values());
+
   private static final long RETENTION_MILLIS = 600_000;
 
   private TestGroup group;
@@ -150,7 +149,7 @@ class CompactionTest {
   void keepsTheWholeLogOnAHostThatCanReturnToThePreviousRelease() {
     startGroup(3);
     TestMachine capped = group.hosts.remove(2);
-    capped.features = FEATURES.withMaxLevel(FeatureSet.BASE_LEVEL);
+    capped.features = FeatureSet.ALL.withMaxLevel(FeatureSet.BASE_LEVEL);
     capped.restartWith(capped.disk.copy());
     purge();
     group.waitUntilQuiet();
@@ -159,7 +158,7 @@ class CompactionTest {
 
   @Test
   void compactsAGroupOfOneDeviceWithoutPeers() {
-    group = new TestGroup(0, 50, FEATURES);
+    group = new TestGroup(0, 50);
     group.founder.writeRows("row", 10, 100);
     group.founder.replica.purge();
     group.founder.replica.flush();
@@ -181,7 +180,7 @@ class CompactionTest {
   }
 
   private void startGroup(int hostCount) {
-    group = new TestGroup(hostCount, 50, FEATURES);
+    group = new TestGroup(hostCount, 50);
     founder = group.founder;
     member = group.addMember();
     founder.replica.setRetention(RETENTION_MILLIS / 1_000);
