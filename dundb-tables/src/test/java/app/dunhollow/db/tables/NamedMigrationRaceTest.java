@@ -364,4 +364,32 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
     assertThat(listConflicts(first)).isEmpty();
     assertThat(listConflicts(second)).isEmpty();
   }
+
+  @Test
+  void writesAfterAnotherMigrationOfTheSameOrdinalAreConverted() {
+    executeSynced(
+        "CREATE TABLE t (id INTEGER PRIMARY KEY, v, n INTEGER COUNTER DEFAULT 0); INSERT INTO t VALUES (1, 1, 1)");
+    first.migrate("units", "UPDATE t SET v = v * 60, n = n * 10");
+    clock.wallMillis += 1000;
+    second.migrate("other", "CREATE TABLE u (id INTEGER PRIMARY KEY)");
+    second.execute("INSERT INTO t VALUES (2, 2, 2)", "UPDATE t SET v = 3, n = n + 2 WHERE id = 1");
+
+    assertMigratedRows("SELECT * FROM t", "[[1, 180, 30], [2, 120, 20]]");
+  }
+
+  @Test
+  void olderVersionsUpdateOfAKeyKeepsTheIncrementsOfANewerOne() {
+    String table = "CREATE TABLE t (id INTEGER PRIMARY KEY, n INTEGER COUNTER DEFAULT 0)";
+    executeSynced(table + "; INSERT INTO t VALUES (1, 1)");
+    ensureSchema(second, table);
+    first.migrate("units", "UPDATE t SET n = n * 10");
+    first.execute("UPDATE t SET n = n + 5");
+    second.receiveFrom(first);
+
+    second.execute("UPDATE t SET id = 9");
+    second.execute("UPDATE t SET n = n + 1");
+    exchangeAndMigrate();
+
+    assertThat(first.query("SELECT * FROM t")).isEqualTo("[[9, 25]]");
+  }
 }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.Cell;
@@ -13,6 +15,8 @@ import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.RowRule;
 import com.google.protobuf.ByteString;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -30,6 +34,7 @@ public final class RuleInputs {
   private final RowRule rule;
   private final RowState state;
   private final @Nullable Cell mark;
+  private final Set<Version> replacedColumnWrites = new HashSet<>(0);
 
   /** That of the base, or of the insert that it repeats after a later migration's DELETE. */
   private final Version insertVersion;
@@ -43,6 +48,7 @@ public final class RuleInputs {
     this.rule = rule;
     this.state = state;
     mark = findMark(state, markColumnId);
+    findWritesOfReplacedColumns();
     RetainedRow restored = isEarlier(state.base().version()) ? null : RetainedRow.find(state);
     insertVersion = restored == null ? state.base().version() : restored.baseVersion();
     if (hasEarlierInsert()) {
@@ -143,7 +149,29 @@ public final class RuleInputs {
   }
 
   public boolean isEarlier(Version version) {
-    return MigrationStage.getStage(version) < rule.stage();
+    return MigrationStage.getStage(version) < rule.stage()
+        || replacedColumnWrites.contains(version);
+  }
+
+  /**
+   * A device that has run another migration in place of this one writes with a stage that is not
+   * lower. But only an app without this migration writes a column that it has replaced.
+   */
+  private void findWritesOfReplacedColumns() {
+    boolean hasInsertedOutput =
+        !Collections.disjoint(state.base().values().keySet(), rule.outputIds().values());
+    for (String columnId : rule.outputIds().keySet()) {
+      Cell cell =
+          rule.replacesColumn(columnId)
+              ? state.findVisibleCell(requireNonNull(rule.inputIds().get(columnId)))
+              : null;
+      if (cell != null
+          && !isEarlier(cell.version())
+          && !MigrationStage.isResult(cell.version())
+          && !(hasInsertedOutput && cell.version().equals(state.base().version()))) {
+        replacedColumnWrites.add(cell.version());
+      }
+    }
   }
 
   private long getSalt() {

@@ -133,10 +133,11 @@ final class ColumnResults {
   /** Returns the part of a counter's result that the row's insert already accounts for. */
   private long findInitialCount(
       ByteString key, RowState state, RuleInputs inputs, Column column, int outputIndex) {
-    if (!inputs.hasEarlierInsert()) {
+    String storedId = requireNonNull(rule.outputIds().get(column.id()));
+    // An older version inserts the default, unless its update of the key has moved a converted row.
+    if (!inputs.hasEarlierInsert() || !isDefault(storedId, state.base().values().get(storedId))) {
       return toCount(evaluateRow(key, new RowState(state.base(), Map.of())).get(outputIndex));
     }
-    String storedId = rule.outputIds().get(column.id());
     return toCount(
         state.base().values().containsKey(storedId)
             ? state.base().values().get(storedId)
