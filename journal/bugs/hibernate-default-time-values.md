@@ -8,7 +8,7 @@
 - **Fix:** The driver gets the same calls for a `LocalDateTime` as for a `Timestamp`, which must keep its instant. So `dundb-hibernate` registers a type that binds it as text,
   and asks each statement's connection whether its group has that form. The founding record decides, so no stored value moves and no two devices disagree.
   For the other three symptoms, which plain SQLite has too, the manual gives a setting and an annotation.
-- **Test:** `HibernateTimeTest`.
+- **Test:** `HibernateTimeTest`, with Hibernate 7.4 only.
 - **Still open:** Earlier groups keep instants. A prototype that converted them in UTC read a stored 09:00 as 14:00, and no longer found it by `=`.
 - **Cost:** A jar of two classes, and a scan of an import's date-time columns. An import decides by the presence of such text.
 - **Alternatives:** A dialect or a default setting of DunDB's own would modify Hibernate, and mix two forms in each existing

@@ -23,13 +23,23 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("An app counts as knowing every migration up to the ordinal of its latest")
   void writeAfterAnUnrelatedMigrationIsConverted() {
     first.migrate("seconds", TO_SECONDS);
     second.migrate("notes", "CREATE TABLE notes (body)");
     second.execute("INSERT INTO tasks VALUES ('dog', 2, 2)");
 
     assertFirstRows("SELECT duration FROM tasks ORDER BY id", "[[60], [120]]");
+  }
+
+  @Test
+  @ExpectedToFail("An app counts as knowing every migration up to the ordinal of its latest")
+  void writeAfterAnUnrelatedMigrationFillsAnAddedColumn() {
+    first.migrate(
+        "seconds", "ALTER TABLE tasks ADD seconds; UPDATE tasks SET seconds = duration * 60");
+    second.migrate("notes", "CREATE TABLE notes (body)");
+    second.execute("INSERT INTO tasks VALUES ('dog', 2, 2)");
+
+    assertFirstRows("SELECT seconds FROM tasks ORDER BY id", "[[60], [120]]");
   }
 
   @Test
@@ -65,7 +75,6 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("The row with the new key is converted again from the former column")
   void keyUpdateOfAnOlderVersionKeepsNewerIncrements() {
     first.migrate("points", SCALE_POINTS);
     first.execute("UPDATE tasks SET points = points + 5");
