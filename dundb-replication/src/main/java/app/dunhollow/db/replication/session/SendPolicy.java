@@ -113,10 +113,17 @@ public final class SendPolicy {
     return peerPulls;
   }
 
+  /**
+   * Returns whether the peer has not requested an offer, usually because another peer supplies it.
+   */
+  private boolean hasOpenOffer() {
+    return offeredPosition > Math.max(requestedPosition, sender.getPosition());
+  }
+
   /** Returns whether a request for the latest offer may be on its way. */
   boolean isAwaitingRequest(SyncSession session) {
     long roundTripMillis = session.getChannel().getStream().getRoundTripMillis();
-    return offeredPosition > Math.max(requestedPosition, sender.getPosition())
+    return hasOpenOffer()
         && !loop.pollDeadline(nextOfferMillis + roundTripMillis + 2 * OFFER_INTERVAL_MILLIS);
   }
 
@@ -218,6 +225,9 @@ public final class SendPolicy {
     zeroCreditMillis =
         Math.max(zeroCreditMillis, nowMillis - MAX_CREDIT_BYTES / CREDIT_BYTES_PER_MILLI);
     long creditBytes = (nowMillis - zeroCreditMillis) * CREDIT_BYTES_PER_MILLI;
+    if (hasOpenOffer() && byteCount > MAX_CREDIT_BYTES / 2) {
+      return false;
+    }
     boolean pushes =
         (byteCount <= FREE_BYTES || byteCount + backlogs.getExpectedBytes() <= creditBytes)
             && (byteCount <= SMALL_BACKLOG_BYTES

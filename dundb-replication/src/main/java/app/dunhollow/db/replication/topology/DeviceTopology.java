@@ -167,7 +167,9 @@ public final class DeviceTopology {
     }
     Route.Builder route =
         sessions.getDefaultRoute().toBuilder()
-            .setNeeded(needed || backlogs.isAwaitingRequest(session))
+            .setNeeded(
+                needed
+                    || (!session.getPeerRoute().getNeeded() && backlogs.isAwaitingRequest(session)))
             .setActive(active)
             .setNeedsConnectedPeers(session == upstream && absentMembers.needsConnectedPeers());
     session.getExchange().setRoute(route.build());
