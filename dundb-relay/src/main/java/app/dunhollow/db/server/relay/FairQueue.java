@@ -13,14 +13,14 @@ import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 
 /**
- * Divides the work of one event loop among shares, by the deficit round robin of RFC 8290. Reading
- * and classifying a packet costs a fraction of sending it. So under overload the loop keeps
- * reading, and discards here the packets of the heaviest shares, where a full socket would discard
- * anyone's. Confined to one loop. See journal/relay-capacity.md.
+ * Divides the work of one event loop among shares, by deficit round robin. Reading and classifying
+ * a packet costs a fraction of sending it. So under overload the loop keeps reading, and discards
+ * here the packets of the heaviest shares, where a full socket would discard anyone's. Confined to
+ * one loop. See journal/relay-capacity.md.
  */
 final class FairQueue {
-  /** Above the queue delay to which a session's rate reacts. */
-  static final long MAX_DELAY_MILLIS = 50;
+  /** A session has repeated an older packet. */
+  private static final long MAX_DELAY_MILLIS = 250;
 
   /**
    * A share may queue as many packets as remain of this number. The garbage collector copies what
@@ -33,6 +33,9 @@ final class FairQueue {
 
   /** A light user's packets may come in pairs. */
   private static final int MIN_SHARE_CAPACITY = 4;
+
+  /** Bounds the memory if every share is full. */
+  private static final int MAX_ITEM_COUNT = 8 * CAPACITY;
 
   private static final Action SEND = PacketChannel::sendPackets;
 
@@ -51,6 +54,7 @@ final class FairQueue {
     final Object key;
     final Deque<Item> items = new ArrayDeque<>(1);
     int deficit = QUANTUM;
+    boolean prioritized;
 
     Share(Object key) {
       this.key = key;
@@ -62,8 +66,12 @@ final class FairQueue {
   private final IntConsumer onDiscard;
   private final Runnable turnTask = this::runTurn;
   private final Map<Object, Share> sharesByKey = new HashMap<>();
-  private final Deque<Share> newShares = new ArrayDeque<>();
-  private final Deque<Share> oldShares = new ArrayDeque<>();
+
+  /** All shares, in the order of their turns. */
+  private final Deque<Share> round = new ArrayDeque<>();
+
+  /** The shares that were empty, and may use the rest of their quantum ahead of the round. */
+  private final Deque<Share> prioritizedShares = new ArrayDeque<>();
 
   /** The sources whose latest packet has met a full share. */
   private final Map<PacketChannel, Share> sharesByHeavySource = new HashMap<>();
@@ -130,16 +138,20 @@ final class FairQueue {
     if (share == null) {
       share = new Share(key);
       sharesByKey.put(key, share);
-      newShares.add(share);
+      round.add(share);
     }
     return share;
   }
 
   private boolean tryAddItem(Share share, Item item) {
     requestTurn();
-    if (isFull(share)) {
+    if (isFull(share) || itemCount >= MAX_ITEM_COUNT) {
       discardCount++;
       return false;
+    }
+    if (share.items.isEmpty() && share.deficit > 0 && !share.prioritized) {
+      share.prioritized = true;
+      prioritizedShares.add(share);
     }
     share.items.add(item);
     itemCount++;
@@ -183,23 +195,26 @@ final class FairQueue {
 
   /** Returns the cost of the work. */
   private int serveNextShare(long nowMillis) {
-    Deque<Share> list = newShares.isEmpty() ? oldShares : newShares;
-    Share share = list.getFirst();
+    boolean prioritized = !prioritizedShares.isEmpty();
+    Share share = (prioritized ? prioritizedShares : round).getFirst();
     discardExpiredItems(share, nowMillis);
-    if (share.deficit > 0 && !share.items.isEmpty()) {
-      return serveBatch(share);
+    if (prioritized) {
+      if (share.deficit > 0 && !share.items.isEmpty()) {
+        return serveBatch(share);
+      }
+      prioritizedShares.removeFirst().prioritized = false;
+      return 0;
     }
-    list.removeFirst();
+    if (share.items.isEmpty()) {
+      sharesByKey.remove(round.removeFirst().key);
+      return 0;
+    }
+    share.deficit += share.deficit <= 0 ? QUANTUM : 0;
+    int cost = serveBatch(share);
     if (share.deficit <= 0) {
-      share.deficit += QUANTUM;
-      oldShares.add(share);
-    } else if (list.equals(newShares) && !oldShares.isEmpty()) {
-      // Otherwise a share could stay new by pausing, and starve the old ones.
-      oldShares.add(share);
-    } else {
-      sharesByKey.remove(share.key);
+      round.add(round.removeFirst());
     }
-    return 0;
+    return cost;
   }
 
   private int serveBatch(Share share) {

@@ -44,8 +44,9 @@ class RelayFairnessTest extends VirtualRelay {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "1, 500", "40, 1"})
-  void lightUserLosesNothingAtTwiceTheCapacity(int heavyCount, int dialerCount) throws IOException {
+  @CsvSource({"1, 1, 1", "1, 500, 1", "40, 1, 1", "2000, 1, 20"})
+  void lightUserLosesNothingAtTwiceTheCapacity(
+      int heavyCount, int dialerCount, int lightIntervalMillis) throws IOException {
     User light = new User(1);
     List<User> heavy = new ArrayList<>();
     while (heavy.size() < heavyCount) {
@@ -56,7 +57,8 @@ class RelayFairnessTest extends VirtualRelay {
     int lightCount = 0;
 
     for (int millis = 0; millis < DURATION_MILLIS + 100; millis++) {
-      int lightIndex = random.nextInt(2 * CAPACITY_PER_MILLI);
+      int lightIndex =
+          millis % lightIntervalMillis == 0 ? random.nextInt(2 * CAPACITY_PER_MILLI) : -1;
       for (int index = 0; index < 2 * CAPACITY_PER_MILLI && millis < DURATION_MILLIS; index++) {
         lightCount += index == lightIndex ? 1 : 0;
         if (socket.size() < 3_000) {
@@ -76,7 +78,8 @@ class RelayFairnessTest extends VirtualRelay {
     IntSummaryStatistics counts =
         heavy.stream().mapToInt(user -> user.machine.packets.size()).summaryStatistics();
     assertThat(counts.getSum()).isGreaterThan(CAPACITY_PER_MILLI * DURATION_MILLIS * 7L / 10);
-    assertThat(counts.getMin()).isGreaterThan(counts.getMax() * 9 / 10);
+    // One turn is 8 packets.
+    assertThat(counts.getMin() + 16).isGreaterThan(counts.getMax() * 9 / 10);
   }
 
   /** Returns the microseconds that the turn takes. */
