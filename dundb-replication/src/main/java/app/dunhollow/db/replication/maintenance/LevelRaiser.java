@@ -84,8 +84,12 @@ public final class LevelRaiser implements SyncComponent {
 
   public FeatureLevelStatus getStatus() {
     if (!state.canSync()) {
-      return state.hasFounding() && state.getMembership().getFounding().storesLocalDateTimesAsText()
-          ? new FeatureLevelStatus(FeatureSet.BASE_LEVEL, List.of(), List.of(), true)
+      return state.hasFounding()
+          ? new FeatureLevelStatus(
+              state.getMembership().getFeatureLevel(),
+              List.of(),
+              List.of(),
+              state.getMembership().getFounding().storesLocalDateTimesAsText())
           : FeatureLevelStatus.INITIAL;
     }
     readMembership();

@@ -35,6 +35,18 @@ class LevelRaiserTest {
   }
 
   @Test
+  void removedDeviceStillReportsTheLevel() {
+    group = new TestGroup(3, 50);
+    TestMachine member = group.addMember();
+
+    group.founder.removeDevice(member);
+    group.waitUntilQuiet();
+
+    assertThat(member.isWritable()).isFalse();
+    assertThat(member.getStatus().featureLevel()).isEqualTo(RAISED);
+  }
+
+  @Test
   void soleFounderWithoutHostsCanStillInviteThePreviousRelease() {
     group = new TestGroup(0, 50);
     group.waitUntilQuiet();
