@@ -51,6 +51,10 @@ and it also revived a row that an app had deleted concurrently.
 | **A tombstone of a reserved author at the insert's timestamp, with the inserted values in a cell** | The state holds the whole row, so any writer restores it at any time. 200 seeds of 4 histories pass. It needs level 2, and a purge after 30 days. |
 
 Adding conversions to the test found one more loss: a counter's conversion took the restoring insert for a newer app's, and dropped the inserted value.
+An independent test found another: a late edit of a deleted row was not converted, so a condition on a result, and a copy in an archive table, had the outdated value.
+
+A DELETE of 50,000 rows with 50,000 children took 4.8 s, its merge 1.7 s, and a joiner's backlog 59 ms (one run in the tables module, at a load of 40). With one backlog
+entry per row, that backlog took 3.3 s. The same run first took 108 s, because any DELETE ignored the index of a foreign key column without a type.
 
 ## Cost
 
@@ -67,8 +71,7 @@ into the tables, 23% reading the source rows, and 12% evaluating the statement. 
 
 ## What remains
 
-- No inference was deleted. Each part of it implements a hand-written migration that [the manual](../docs/sql.md#migrations) documents, and that
-  Flyway and Liquibase generate, and a named migration's rebuild uses `CopyMigration` too. It can go once a release withdraws those.
+- No inference was deleted: [each part implements documented behavior](open-wrong-answers.md#can-the-inference-go).
 - A reader shows a late row unconverted until a writer has converted it.
 - An older app version does not see a newer one's writes to a converted column.
 - An edit that arrives after the purge restores no row, and is only listed.

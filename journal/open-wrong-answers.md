@@ -63,6 +63,7 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 | A device lacks an earlier named migration | Treat a write to a replaced column as earlier, whatever its stage | Built, which ends the loss. An added column or table gives no such evidence; a stage would have to name the migration, not count it. |
 | Concurrent resets of a converted counter | None | All runs share one total, so a reset cannot say whose increments it saw. A total per source session is exact only for a linear conversion. |
 | One migration name with different statements | None | Rules are identified by name and index, and both runs' columns exist after the merge. |
+| OR IGNORE and DISTINCT in a named migration | None since their partial fix | |
 | A damaged row of an open group | `verify_read_tables`: an INSERT ... SELECT verifies its sources | Fixes that statement. Copying one of 100,000 rows then takes 227 ms, against 1.3 ms for an unverified read of it, and queries and indexes stay unverified. Page checksums need a VFS, which the driver lacks. |
 | A repair without a manifest | `withhold_without_manifests` | Fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. |
 | An uncorrelated subquery in an upsert | `upsert_caches_subqueries` | Fixes it, and no other test fails. It covers only an assigned integer subquery; IN, EXISTS, affinities and triggers remain to be done. |
