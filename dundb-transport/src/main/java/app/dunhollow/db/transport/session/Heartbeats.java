@@ -5,8 +5,8 @@ import app.dunhollow.db.transport.wire.PacketOrBuilder;
 
 /**
  * Lets a host keep an idle session alive with packets that need no answer. Only the device acts on
- * a failure, so it needs to hear the host often, while the host needs to hear it rarely. That
- * nearly halves the packets, and a device stays although the host's full socket drops its ping. See
+ * a failure, so it needs to hear the host often, while the host needs to hear it rarely. That saves
+ * 40% of the packets, and most of the pings that a full socket could drop. See
  * journal/heartbeats.md.
  */
 final class Heartbeats {
