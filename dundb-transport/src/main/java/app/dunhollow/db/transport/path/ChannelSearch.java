@@ -39,6 +39,7 @@ public final class ChannelSearch implements PacketListener {
 
   private static final int ROUNDS_PER_FULL_ROUND = 5;
   private static final int FIRST_FULL_ROUND = 2;
+  private static final int OVERLOAD_FALLBACK_FACTOR = 4;
 
   /**
    * An outage often ends on a network with another firewall, so a new dial tries TCP more often.
@@ -85,6 +86,7 @@ public final class ChannelSearch implements PacketListener {
   private int overloadCount;
 
   private int overloadRound;
+  private long retryMicros = Long.MIN_VALUE;
 
   /** The present series of refusals by relays. */
   private long firstRefusalMicros;
@@ -250,6 +252,31 @@ public final class ChannelSearch implements PacketListener {
     }
   }
 
+  /**
+   * Like {@link #restart}, at the end of an outage. A retry-after still holds, and a direct dial
+   * other than that of the best upstream waits for {@code fallbackDelayMicros}, or longer after a
+   * refusal for overload.
+   */
+  void resume(long fallbackDelayMicros) {
+    synchronized (lock) {
+      if (retryMicros > getNowMicros()) {
+        return;
+      }
+      if (fallbackDelayMicros > 0
+          && priority == DialPriority.NORMAL
+          && owner.isDial()
+          && !usesRelay()) {
+        long nowMicros = getNowMicros();
+        roundTimer.moveTo(
+            nowMicros
+                + (policy.followsOverload(nowMicros) ? OVERLOAD_FALLBACK_FACTOR : 1)
+                    * fallbackDelayMicros);
+      } else {
+        restart();
+      }
+    }
+  }
+
   /** Runs a first round again, if the rounds are running. */
   void restart() {
     synchronized (lock) {
@@ -367,8 +394,8 @@ public final class ChannelSearch implements PacketListener {
       parallelTimer.cancel();
       overloadCount += overloadRound == roundCount ? 0 : 1;
       overloadRound = roundCount;
-      roundTimer.moveTo(
-          getNowMicros() + policy.drawRetryDelayMicros(retryAfterMillis, overloadCount));
+      retryMicros = getNowMicros() + policy.drawRetryDelayMicros(retryAfterMillis, overloadCount);
+      roundTimer.moveTo(retryMicros);
     }
   }
 
@@ -392,7 +419,9 @@ public final class ChannelSearch implements PacketListener {
     }
     long nextRoundMicros = policy.computeNextRoundMicros(this, roundCount, roundMicros);
     roundTimer.runAt(nextRoundMicros);
-    if (priority == DialPriority.HIGH && policy.isForeground()) {
+    if (priority == DialPriority.HIGH
+        && policy.isForeground()
+        && !policy.isSavingProbes(roundMicros)) {
       repeatTimer.runAt(nextRoundMicros - DialPolicy.TICK_MICROS);
     }
   }

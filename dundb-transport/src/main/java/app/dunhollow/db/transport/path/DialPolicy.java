@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** What the searches of one machine share: its mode, its rate of attempts and what has worked. */
@@ -45,6 +46,20 @@ public final class DialPolicy {
 
   private static final long IDLE_ROUND_MICROS = 3_000_000;
 
+  /**
+   * Up to this round trip, a heal has seconds to spare. A machine that has long heard nothing then
+   * probes less often, because all devices of a region can end their outage at once.
+   */
+  private static final long SHORT_PATH_MICROS = 600_000;
+
+  private static final long OUTAGE_ROUND_MICROS = 1_500_000;
+
+  /** Fewer searches cost little, and those with a low priority are mostly for members. */
+  private static final int HOSTS_PER_GROUP = 3;
+
+  /** After this many rounds, a direct peer with a low priority counts as absent. */
+  private static final int PROMPT_LOW_PRIORITY_ROUND_COUNT = 8;
+
   private static final long OVERLOAD_MEMORY_MICROS = 5_000_000;
 
   private static final long MIN_RETRY_AFTER_MILLIS = 250;
@@ -72,6 +87,10 @@ public final class DialPolicy {
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private long idleStartMicros = Long.MIN_VALUE;
   private volatile long overloadMicros = Long.MIN_VALUE;
+
+  /** The longest first answer to a dial on this network, or 0. */
+  private long maxRoundTripMicros;
+
   private volatile boolean foreground = true;
   private volatile boolean lossyConnections;
   private volatile boolean directConnections;
@@ -115,6 +134,7 @@ public final class DialPolicy {
   public synchronized void notifyNetworkChanged() {
     networkChangeMicros = environment.clock().getMonotonicMicros();
     workingProtocols.clear();
+    maxRoundTripMicros = 0;
     latestProtocol = Protocol.DATAGRAM;
     lossyConnections = false;
     resumeSearches();
@@ -129,6 +149,22 @@ public final class DialPolicy {
     return lossyConnections;
   }
 
+  public synchronized void recordRoundTrip(long micros) {
+    maxRoundTripMicros = Math.max(maxRoundTripMicros, Math.max(1, micros));
+  }
+
+  /** Returns whether searches probe less often; see {@link #SHORT_PATH_MICROS}. */
+  synchronized boolean isSavingProbes(long nowMicros) {
+    return isSilenceLong(nowMicros)
+        && hasShortPaths()
+        && searches.size() >= HOSTS_PER_GROUP
+        && searches.values().stream().noneMatch(DialPriority::isLow);
+  }
+
+  private boolean hasShortPaths() {
+    return maxRoundTripMicros > 0 && maxRoundTripMicros <= SHORT_PATH_MICROS;
+  }
+
   /** Records a sign that the network works. If this machine was cut off, all searches resume. */
   public void recordPacket(long nowMicros) {
     if (silentSinceMicros != Long.MAX_VALUE) {
@@ -138,7 +174,9 @@ public final class DialPolicy {
 
   private synchronized void endSilence(long nowMicros) {
     if (isSilenceLong(nowMicros)) {
-      resumeSearches();
+      // The best upstream usually answers meanwhile, and its owner then ends the other dials.
+      long fallbackDelayMicros = isSavingProbes(nowMicros) ? ROUND_MICROS : 0;
+      resumeSearches(search -> search.resume(fallbackDelayMicros));
     }
     silentSinceMicros = Long.MAX_VALUE;
   }
@@ -288,7 +326,24 @@ public final class DialPolicy {
               ? environment.random().nextInt((int) (IDLE_ROUND_MICROS - TICK_MICROS))
               : 0);
     }
-    if (searches.get(search) != DialPriority.LOW) {
+    DialPriority priority = searches.get(search);
+    if (isSavingProbes(nowMicros)
+        && (priority == DialPriority.HIGH || priority == DialPriority.NORMAL)
+        && !search.usesRelay()
+        && !search.isRegistration()) {
+      return nowMicros
+          + OUTAGE_ROUND_MICROS
+          - environment.random().nextInt((int) OUTAGE_ROUND_MICROS / 4);
+    }
+    if (priority == DialPriority.LOW
+        && roundCount > PROMPT_LOW_PRIORITY_ROUND_COUNT
+        && hasShortPaths()
+        && searches.size() <= HOSTS_PER_GROUP
+        && !search.usesRelay()) {
+      // All devices of a lost host's groups keep such a dial.
+      return nowMicros + MAX_LOW_PRIORITY_MICROS - environment.random().nextInt((int) ROUND_MICROS);
+    }
+    if (priority != DialPriority.LOW) {
       // Probes that leave together are answered together, so the owner can choose the best peer.
       if (!mayBeCutOff && roundCount * ROUND_MICROS > RELAY_CHECK_MICROS) {
         return (Math.floorDiv(nowMicros, ROUND_MICROS) + 1) * ROUND_MICROS;
@@ -339,12 +394,16 @@ public final class DialPolicy {
         && searches.keySet().stream().anyMatch(ChannelSearch::usesRelay);
   }
 
-  private synchronized void resumeSearches() {
+  private void resumeSearches() {
+    resumeSearches(ChannelSearch::restart);
+  }
+
+  private synchronized void resumeSearches(Consumer<ChannelSearch> action) {
     silentSinceMicros = Long.MAX_VALUE;
     cutOffTimer.cancel();
     // Each search has a lock of its own, and the caller may hold another.
     for (ChannelSearch search : searches.keySet()) {
-      environment.scheduler().execute(search::restart);
+      environment.scheduler().execute(() -> action.accept(search));
     }
   }
 }

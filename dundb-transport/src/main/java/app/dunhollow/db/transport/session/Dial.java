@@ -69,7 +69,7 @@ final class Dial implements ChannelSearch.Owner {
   private final DeadlineTimer connectionTimer;
   private final long startMicros;
 
-  /** Such a dial is likely to be refused too, so it saves its padding. */
+  /** Whether this dial probably replaces one that a host has refused. */
   private final boolean followsOverload;
 
   private @Nullable InitiationWriter writer;
@@ -189,7 +189,9 @@ final class Dial implements ChannelSearch.Owner {
     writer.sendFlight(
         channel,
         createEarlyData(),
-        first && !followsOverload && !channel.isSourceValidated() ? countPaddedPackets() : 0);
+        first && !context.policy().followsOverload(nowMicros) && !channel.isSourceValidated()
+            ? countPaddedPackets()
+            : 0);
   }
 
   private DialPurpose getPurpose() {
@@ -260,6 +262,12 @@ final class Dial implements ChannelSearch.Owner {
     RttEstimator rtt =
         new RttEstimator(
             context.getNowMicros() - firstProbeMicros.getOrDefault(channel, startMicros));
+    if (search.isFirstRound()) {
+      context
+          .policy()
+          .recordRoundTrip(
+              context.getNowMicros() - firstProbeMicros.getOrDefault(channel, startMicros));
+    }
     Handshaker.Completion completion;
     try {
       completion = writer.getHandshake().completeHandshake(response);

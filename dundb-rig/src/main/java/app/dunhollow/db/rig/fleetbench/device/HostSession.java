@@ -223,7 +223,13 @@ final class HostSession implements StreamListener {
   @Override
   public void onSuspicionChanged(boolean newSuspected) {
     suspected = newSuspected;
-    if (!closed) {
+    if (closed) {
+      return;
+    }
+    // As in production, only a join outlasts an outage.
+    if (suspected && !member.isJoining()) {
+      endSession(0);
+    } else {
       member.updateSessions();
     }
   }
