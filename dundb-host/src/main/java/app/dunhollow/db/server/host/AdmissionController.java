@@ -39,6 +39,11 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     default boolean isOverloaded() {
       return false;
     }
+
+    /** Returns whether so many groups await repair that a new session would likely need one. */
+    default boolean isLagging() {
+      return false;
+    }
   }
 
   static final long TARGET_DELAY_MILLIS = 50;
@@ -127,7 +132,8 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   @Override
   public boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser) {
     IntConsumer refuse = millis -> refuser.refuse(millis, fleet.isOverloaded());
-    if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL && (limiting || !optionalRate.tryAcquire())) {
+    if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL
+        && (limiting || fleet.isLagging() || !optionalRate.tryAcquire())) {
       optionalRefusalCount.increment();
       refuse.accept(AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
       return true;

@@ -13,13 +13,14 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the events of one device stream, in order, until the {@link AdmissionController} lets them
- * start. They then start together, so a busy device's commits share one pass. Thread-safe.
+ * Holds the events of one stream, in order, until the {@link AdmissionController} lets them start.
+ * They then start together, so a busy device's commits share one pass. Thread-safe.
  */
 final class AdmissionGate implements StreamListener {
   /** Relative to a handshake. Each includes the work that it causes on the other owners. */
   private static final int JOIN_COST = 8;
 
+  private static final int REPAIR_COST = 8;
   private static final int RECONNECT_COST = 1;
   private static final int MESSAGE_COST = 3;
 
@@ -40,6 +41,7 @@ final class AdmissionGate implements StreamListener {
   private final AtomicInteger heldMessageCount = new AtomicInteger();
 
   private boolean abandoned;
+  private boolean fromHost;
 
   AdmissionGate(AdmissionController controller, Clock clock) {
     this.controller = controller;
@@ -47,17 +49,22 @@ final class AdmissionGate implements StreamListener {
   }
 
   /** Calls {@code accept} once the stream is admitted, unless its device has given up by then. */
-  synchronized void openStream(boolean join, Supplier<StreamListener> accept) {
-    if (join) {
+  synchronized void openStream(WorkClass workClass, Supplier<StreamListener> accept) {
+    if (workClass == WorkClass.JOIN) {
       markJoining();
     }
-    int cost = join ? JOIN_COST : RECONNECT_COST;
+    fromHost = workClass == WorkClass.REPAIR;
+    int cost =
+        switch (workClass) {
+          case JOIN -> JOIN_COST;
+          case REPAIR -> REPAIR_COST;
+          default -> RECONNECT_COST;
+        };
     if (controller.tryAdmit(cost)) {
       listener = accept.get();
     } else {
       heldEvents = new ArrayList<>(0);
-      controller.queueWork(
-          join ? WorkClass.JOIN : WorkClass.RECONNECT, () -> cost, () -> acceptHeldStream(accept));
+      controller.queueWork(workClass, () -> cost, () -> acceptHeldStream(accept));
     }
   }
 
@@ -67,7 +74,7 @@ final class AdmissionGate implements StreamListener {
 
   @Override
   public synchronized void onMessage(ByteString message) {
-    if (heldEvents == null && !controller.tryAdmit(MESSAGE_COST)) {
+    if (heldEvents == null && !fromHost && !controller.tryAdmit(MESSAGE_COST)) {
       heldEvents = new ArrayList<>(2);
       controller.queueWork(
           clock.getMonotonicMillis() < joinEndMillis ? WorkClass.JOIN : WorkClass.ESTABLISHED,

@@ -82,7 +82,7 @@ final class DeviceRequests implements MeterBinder {
       gate.markJoining();
     }
     gate.openStream(
-        kind == SyncMessage.JOIN_REQUEST_FIELD_NUMBER,
+        kind == SyncMessage.JOIN_REQUEST_FIELD_NUMBER ? WorkClass.JOIN : WorkClass.RECONNECT,
         () -> {
           if (kind != 0) {
             request.acquireCount();
@@ -99,10 +99,10 @@ final class DeviceRequests implements MeterBinder {
     }
   }
 
-  /** Accepts a stream that belongs to no single group, with the priority of a reconnect. */
-  StreamListener acceptOtherStream(Supplier<StreamListener> accept) {
+  /** Accepts a stream that is not timed. */
+  StreamListener acceptOtherStream(WorkClass workClass, Supplier<StreamListener> accept) {
     AdmissionGate gate = new AdmissionGate(controller, clock);
-    gate.openStream(false, accept);
+    gate.openStream(workClass, accept);
     return gate;
   }
 

@@ -12,10 +12,12 @@ import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.watch.WatchServer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private static final long COMPARISON_TIMEOUT_MILLIS = 30_000;
+
+  /** For this long after a host has returned, its differences count as those of its outage. */
+  private static final long OUTAGE_MEMORY_MILLIS = 120_000;
 
   /** Shorter than the time after which a device leaves an upstream that confirms nothing. */
   static final long MAX_REVALIDATION_MILLIS = 1_200;
@@ -40,6 +45,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   /** The hosts whose latest poll failed. */
   private final Set<MachineId> unreachableHosts = ConcurrentHashMap.newKeySet();
 
+  private final Map<MachineId, Long> returnMillis = new ConcurrentHashMap<>();
   private final Set<MachineId> reachedHosts = ConcurrentHashMap.newKeySet();
 
   /** The hosts whose summaries have all arrived since their last outage and the latest list. */
@@ -54,6 +60,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   /** The number of each group's tasks in the {@link RepairQueue}. */
   private final Map<GroupId, Integer> repairTaskCounts = new ConcurrentHashMap<>();
 
+  private final AtomicInteger backgroundRepairCount = new AtomicInteger();
   private final FeatureSet ownFeatures;
   private volatile @Nullable WatchServer watchServer;
 
@@ -114,6 +121,11 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     return overloaded;
   }
 
+  @Override
+  public boolean isLagging() {
+    return repairTaskCounts.size() >= HostStorage.MANY_GROUP_COUNT;
+  }
+
   void recordHostsUnderLoad(int hostCount) {
     overloaded =
         hostCount > 0 && 2 * hostCount > hostList.getHostCount() - 1 - unreachableHosts.size();
@@ -138,7 +150,30 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     unreachableHosts.add(host);
   }
 
+  /**
+   * Returns whether {@code host} has just returned, while this one kept running and formed the
+   * majority of the group with its third owner. That host then holds no replicated write that this
+   * one lacks.
+   */
+  boolean hasKeptMajority(GroupId groupId, MachineId host) {
+    List<MachineId> absentOwners = new ArrayList<>(hostList.selectHostIds(groupId));
+    int ownerCount = absentOwners.size();
+    absentOwners.removeIf(owner -> !hasRecentOutage(owner));
+    return getEpoch().hasEverSummarized(host)
+        && ownerCount > 2
+        && absentOwners.equals(List.of(host));
+  }
+
+  private boolean hasRecentOutage(MachineId host) {
+    return isUnreachable(host)
+        || returnMillis.getOrDefault(host, Long.MIN_VALUE)
+            > environment.clock().getMonotonicMillis() - OUTAGE_MEMORY_MILLIS;
+  }
+
   void markReachable(MachineId host) {
+    if (getEpoch().hasEverSummarized(host)) {
+      returnMillis.put(host, environment.clock().getMonotonicMillis());
+    }
     reachedHosts.add(host);
     unreachableHosts.remove(host);
   }
@@ -181,6 +216,11 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     return comparedHosts.size();
   }
 
+  /** Such a task counts as a repair, but does not keep its group from being served as usual. */
+  void countBackgroundRepair(int change) {
+    backgroundRepairCount.addAndGet(change);
+  }
+
   void addRepairTask(GroupId groupId) {
     repairTaskCounts.merge(groupId, 1, Integer::sum);
   }
@@ -190,7 +230,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   }
 
   int getPendingGroupCount() {
-    return repairTaskCounts.size();
+    return repairTaskCounts.size() + backgroundRepairCount.get();
   }
 
   void removeGroupState(GroupId groupId) {

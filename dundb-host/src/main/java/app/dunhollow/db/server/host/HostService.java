@@ -156,8 +156,8 @@ public final class HostService implements MeterBinder {
     }
     if (ReplicaRouter.isGroupStream(openingMessage)) {
       if (fromHost) {
-        // It continues work that the fleet has already admitted.
-        return groups.acceptStream(stream, openingMessage);
+        return requests.acceptOtherStream(
+            WorkClass.REPAIR, () -> groups.acceptStream(stream, openingMessage));
       }
 
       releases.countStream(openingMessage);
@@ -167,7 +167,8 @@ public final class HostService implements MeterBinder {
       return new ReplicationReceiver(stream, groups, scheduler);
     }
     if (servesWatches && openingMessage.startsWith(WatchServer.HEADER)) {
-      return requests.acceptOtherStream(() -> watchServer.acceptStream(stream, openingMessage));
+      return requests.acceptOtherStream(
+          WorkClass.RECONNECT, () -> watchServer.acceptStream(stream, openingMessage));
     }
     return callServer.acceptStream(stream, openingMessage);
   }

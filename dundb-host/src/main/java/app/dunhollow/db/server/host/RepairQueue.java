@@ -74,6 +74,9 @@ final class RepairQueue {
   /** The groups with a running task, and their other tasks that wait for its end. */
   private final Map<GroupId, List<Task>> runningGroups = new HashMap<>();
 
+  /** See {@link FleetPolicy#countBackgroundRepair}. */
+  private final Set<Task> backgroundTasks = new HashSet<>();
+
   /** The tasks whose copy was empty or was not stored. */
   private final Set<Task> sessionOnlyTasks = new HashSet<>();
 
@@ -99,6 +102,22 @@ final class RepairQueue {
     return addTask(new Task(groupId, source), sourceDigest);
   }
 
+  /** Like {@link #addFetch}, for a {@code source} that probably only lags behind this host. */
+  boolean addBackgroundFetch(GroupId groupId, MachineId source, ByteString sourceDigest) {
+    Task task = new Task(groupId, source);
+    boolean known = sourceDigests.containsKey(task) && !backgroundTasks.contains(task);
+    if (known || findDigest(task) == null) {
+      return addTask(task, sourceDigest);
+    }
+    boolean required = isRequired(task, sourceDigest);
+    if (required && sourceDigests.put(task, sourceDigest) == null) {
+      backgroundTasks.add(task);
+      context.policy().countBackgroundRepair(1);
+      queueTask(task);
+    }
+    return required;
+  }
+
   /** Queues {@code groupId} if it is stored here and this host does not own it. */
   void addHandover(GroupId groupId) {
     addTask(new Task(groupId, null), ByteString.EMPTY);
@@ -122,6 +141,10 @@ final class RepairQueue {
   /** Returns whether {@code task} is required. */
   private boolean addTask(Task task, ByteString sourceDigest) {
     boolean required = isRequired(task, sourceDigest);
+    if (required && backgroundTasks.remove(task)) {
+      context.policy().addRepairTask(task.groupId());
+      context.policy().countBackgroundRepair(-1);
+    }
     if (required && sourceDigests.put(task, sourceDigest) == null) {
       context.policy().addRepairTask(task.groupId());
       handoverCount += task.source() == null ? 1 : 0;
@@ -443,7 +466,10 @@ final class RepairQueue {
 
   private void removeTask(Task task) {
     sessionOnlyTasks.remove(task);
-    if (sourceDigests.remove(task) != null) {
+    if (backgroundTasks.remove(task)) {
+      sourceDigests.remove(task);
+      context.policy().countBackgroundRepair(-1);
+    } else if (sourceDigests.remove(task) != null) {
       context.policy().removeRepairTask(task.groupId());
       handoverCount -= task.source() == null ? 1 : 0;
     }

@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.HostEpoch;
 import app.dunhollow.db.server.proto.GroupSummary;
 import app.dunhollow.db.server.proto.RangeDigests;
 import app.dunhollow.db.server.proto.SummaryPage;
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ record SummaryReceiver(MaintenanceContext context, DigestIndex index, RepairQueu
     for (GroupSummary summary : page.getGroupsList()) {
       GroupId groupId = new GroupId(summary.getGroupId());
       if (!groups.containsSummary(summary)
-          && repairQueue.addFetch(groupId, source, summary.getDigest())) {
+          && addFetch(groupId, source, summary.getDigest(), page.hasReceiverInstance())) {
         epoch.markDifferent(groupId, source);
       } else {
         epoch.markFetched(groupId, source);
@@ -59,6 +60,22 @@ record SummaryReceiver(MaintenanceContext context, DigestIndex index, RepairQueu
     }
     repairQueue.startTasks();
     return true;
+  }
+
+  /**
+   * After an outage of {@code source}, all groups in use differ from its copies. If they all left
+   * their head records for that, the hosts that have stayed up would be overloaded too.
+   *
+   * @param fromScan false for {@link MissedAppends}, which this host does lack
+   */
+  private boolean addFetch(GroupId groupId, MachineId source, ByteString digest, boolean fromScan) {
+    boolean sourceLags =
+        fromScan
+            && context.storage().hasManyGroups()
+            && context.policy().hasKeptMajority(groupId, source);
+    return sourceLags
+        ? repairQueue.addBackgroundFetch(groupId, source, digest)
+        : repairQueue.addFetch(groupId, source, digest);
   }
 
   private void markSummarized(HostEpoch epoch, MachineId source) {

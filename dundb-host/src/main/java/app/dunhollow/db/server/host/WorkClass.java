@@ -5,11 +5,13 @@ import java.util.Locale;
 
 /** The kinds of work among which an overloaded host divides its capacity, by their weights. */
 enum WorkClass {
-  /** Handshakes of other hosts. Their streams never wait. */
+  /** Handshakes of other hosts. Their appends and calls never wait. */
   FLEET(64, 400),
   /** Messages on the open streams of devices. */
   ESTABLISHED(16, 0),
   JOIN(32, 250),
+  /** The start of another host's session for one group. */
+  REPAIR(32, 0),
   /** Also the new streams of every session, unless they are joins. */
   RECONNECT(4, 300),
   /** Handshakes of devices that prefer another host, or only watch dormant groups. */

@@ -122,6 +122,31 @@ class HostFailoverTest {
   }
 
   @Test
+  void returningOwnerLeavesTheGroupsOfTheOthersOnTheirHeadRecords() {
+    List<VirtualDevice> devices =
+        fleet.foundOfflineGroups(450).stream().filter(device -> !prefersHost(device)).toList();
+    devices.forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(130_000);
+    host.kill();
+    fleet.scheduler.advanceTime(10_000);
+    devices.forEach(device -> device.writeText("second"));
+    fleet.scheduler.advanceTime(10_000);
+    double loadCount = countOtherEngineLoads();
+
+    host.start();
+    // Its repair then makes no progress.
+    host.setWriterPaused(true);
+    fleet.waitUntil(() -> fleet.hosts.get(1).service.getPendingRepairCount() > devices.size() / 2);
+    devices.forEach(device -> device.writeText("third"));
+    fleet.scheduler.advanceTime(500);
+
+    assertThat(devices).allMatch(device -> device.replica.getStatus().replicated());
+    assertThat(countOtherEngineLoads() - loadCount).isLessThan(devices.size() / 2.0);
+    host.setWriterPaused(false);
+    fleet.awaitSettled(devices);
+  }
+
+  @Test
   void optionalHandshakesAreAdmittedAtAFixedRate() {
     AtomicInteger startedCount = new AtomicInteger();
 

@@ -86,7 +86,7 @@ class OverloadedHostTest {
     for (boolean hasWrite : List.of(false, true)) {
       AdmissionGate gate = new AdmissionGate(controller, fleet.scheduler);
       gate.openStream(
-          false,
+          WorkClass.RECONNECT,
           () -> {
             started.add(hasWrite);
             return Channel.createIgnoringListener();
