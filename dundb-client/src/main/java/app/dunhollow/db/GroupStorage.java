@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param quotaBytes null without hosts
  * @param retentionSeconds how long a deleted or overwritten value stays in the encrypted log
  * @param erasedBefore no value that was deleted or overwritten before this time is left on this
- *     device, or on a host that is reachable; null before the first erasure. Other devices erase
- *     when they sync.
+ *     device, or on a host that is reachable; null before the first erasure, and during a purge.
+ *     Other devices erase when they sync.
  */
 public record GroupStorage(
     long localBytes,

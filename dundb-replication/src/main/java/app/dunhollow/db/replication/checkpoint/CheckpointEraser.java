@@ -89,7 +89,9 @@ final class CheckpointEraser {
       if (rules.isCertified(pending)) {
         StoredSnapshot snapshot = rules.findAccepted(pending);
         long remainingMillis =
-            snapshot != null && rules.coversOpenPurge(snapshot) ? 0 : updateRetention(pending);
+            snapshot != null && rules.coversOpenPurge(snapshot) && !rules.awaitsSeniorAdmin(pending)
+                ? 0
+                : updateRetention(pending);
         // Near the quota, a host keeps only as much of the retention period as fits.
         if (snapshot != null
             && (remainingMillis <= 0 || (due == null && quota.needsEarlyCheckpoint()))) {
@@ -165,7 +167,9 @@ final class CheckpointEraser {
     boolean purging = rules.coversOpenPurge(snapshot);
     // A builder whose clock is ahead must not erase the conflicts that followed its proposal.
     long builtAtMillis =
-        Math.min(pending.getProposal().getBuiltAtMillis(), pending.getReceivedAtMillis() + 1);
+        Math.min(
+            pending.getProposal().getBuiltAtMillis(),
+            state.isHost() ? Long.MAX_VALUE : pending.getReceivedAtMillis() + 1);
     CheckpointSlot.assignSlot(state.getSnapshots(), snapshot);
     List<PendingCheckpoint> all = checkpoints.listPending();
     int index = all.indexOf(requireNonNull(checkpoints.findPending(id)));
@@ -251,6 +255,9 @@ final class CheckpointEraser {
         && record.hasErasedBeforeMillis()
         && state.getStore().getFilesErasedAtMillis() > record.getErasedAtMillis()) {
       finished.setFilesErasedBeforeMillis(record.getErasedBeforeMillis());
+    }
+    if (record.getPurging()) {
+      finished.setPurgedBeforeMillis(proposal.getBuiltAtMillis());
     }
     checkpoints.saveRecord(finished);
     LOG.debug(

@@ -133,7 +133,7 @@ final class CheckpointProposer {
       previousSlot =
           state.getSnapshots().getAll().stream().mapToLong(StoredSnapshot::getSlot).max().orElse(0);
       targetTips = requireNonNull(state.getApplier()).getLaterFormats().listAppliedTips();
-      targetMillis = computeProposalMillis();
+      targetMillis = rules.getWallMillis();
       buildStarted = false;
       // The build reads only what is committed.
       state.getCheckpoints().commitRecord();
@@ -242,13 +242,16 @@ final class CheckpointProposer {
         .nextLong(boundMillis);
   }
 
-  /** Returns the present time, or the time after the open purge if that admin's clock is ahead. */
-  private long computeProposalMillis() {
+  /**
+   * Returns the start of the attempt, or the time after the open purge if {@code snapshot} covers
+   * it.
+   */
+  private long computeProposalMillis(StoredSnapshot snapshot) {
     EntryItem purge = rules.findOpenPurge();
-    return purge == null
-        ? rules.getWallMillis()
+    return purge == null || !rules.computeCoverage(snapshot).containsItem(purge)
+        ? targetMillis
         : Math.max(
-            rules.getWallMillis(),
+            targetMillis,
             RefusedInputException.parseInput(
                         ControlRecord.parser(), purge.parseEntry(state.getGroupId()).getPayload())
                     .getPurge()
@@ -317,7 +320,7 @@ final class CheckpointProposer {
           .appendNotice(
               CheckpointNotice.newBuilder()
                   .setSnapshotId(id)
-                  .setBuiltAtMillis(targetMillis)
+                  .setBuiltAtMillis(computeProposalMillis(snapshot))
                   .setIndependent(rules.isIndependent())
                   .setUrgent(urgent)
                   .build());

@@ -179,6 +179,22 @@ final class CheckpointRules {
   }
 
   /**
+   * Returns whether a purge must still keep the retention period of {@code pending}. Without hosts,
+   * this device can have been demoted unseen, and could then forward commits, but no checkpoint.
+   */
+  boolean awaitsSeniorAdmin(PendingCheckpoint pending) {
+    return state.getMembership().getHosts().isEmpty()
+        && !isSeniorAdmin(pending.getBuilder())
+        && pending.getCertifiersList().stream().noneMatch(this::isSeniorAdmin);
+  }
+
+  boolean isSeniorAdmin(ByteString device) {
+    return state.getMembership().getMembers().stream()
+        .limit(1)
+        .anyMatch(member -> member.devices().contains(new MachineId(device)));
+  }
+
+  /**
    * Returns the time that a peer has confirmed, or the own time of a device without peers, or null.
    */
   ConfirmedClock.@Nullable Interval readConfirmedTime() {

@@ -54,6 +54,7 @@ final class CheckpointVerifier {
   private final CheckpointRules rules;
   private final CheckpointTransfer transfer;
   private final Map<ByteString, Long> certificateDeadlines = new HashMap<>(0);
+  private final Map<ByteString, Long> majorityTimes = new HashMap<>(0);
   private @Nullable ComparisonJob job;
   private long retryMillis = Long.MIN_VALUE;
 
@@ -139,16 +140,20 @@ final class CheckpointVerifier {
   /** Appends the certificates that are due. */
   void appendCertificates() {
     certificateDeadlines.keySet().removeIf(id -> state.getCheckpoints().findPending(id) == null);
+    majorityTimes.keySet().removeIf(id -> state.getCheckpoints().findPending(id) == null);
     for (PendingCheckpoint pending : state.getCheckpoints().listPending()) {
       ByteString id = CheckpointStore.getId(pending);
-      StoredSnapshot snapshot = rules.isCertified(pending) ? null : rules.findAccepted(pending);
+      boolean needed =
+          !rules.isCertified(pending)
+              || (rules.findOpenPurge() != null
+                  && rules.awaitsSeniorAdmin(pending)
+                  && rules.isSeniorAdmin(state.getSelf().bytes())
+                  && pending.getCertifiersCount() < CheckpointStore.MAX_CERTIFIER_COUNT);
+      StoredSnapshot snapshot = needed ? rules.findAccepted(pending) : null;
       if (snapshot != null
           && rules.canWriteNotice()
           && transfer.isStoredByMajority(id)
-          && loop.pollDeadline(
-              loop.getNowMillis()
-                  + computeWaitMillis(pending, snapshot)
-                  - rules.getAgeMillis(pending))
+          && loop.pollDeadline(loop.getNowMillis() + computeRemainingMillis(pending, snapshot))
           && loop.pollDeadline(
               certificateDeadlines.computeIfAbsent(
                   id, unused -> loop.getNowMillis() + drawDelayMillis(pending)))) {
@@ -161,6 +166,21 @@ final class CheckpointVerifier {
     if (job != null) {
       job.close();
     }
+  }
+
+  /** Call once a majority stores the snapshot, because a second writer may not get it before. */
+  private long computeRemainingMillis(PendingCheckpoint pending, StoredSnapshot snapshot) {
+    long waitMillis = computeWaitMillis(pending, snapshot);
+    long storedMillis =
+        majorityTimes.computeIfAbsent(
+            CheckpointStore.getId(pending), unused -> loop.getNowMillis());
+    return Math.max(
+        waitMillis - rules.getAgeMillis(pending),
+        storedMillis + Math.min(waitMillis, computeTimeoutMillis(snapshot)) - loop.getNowMillis());
+  }
+
+  private static long computeTimeoutMillis(StoredSnapshot snapshot) {
+    return PURGE_TIMEOUT_MILLIS + snapshot.getManifest().getByteCount() / DOWNLOAD_BYTES_PER_MILLI;
   }
 
   /**
@@ -177,8 +197,7 @@ final class CheckpointVerifier {
                     membership.isWriter(device.id()) && !state.getMachine().hasKey(device.id()))) {
       return 0;
     }
-    long timeoutMillis =
-        PURGE_TIMEOUT_MILLIS + snapshot.getManifest().getByteCount() / DOWNLOAD_BYTES_PER_MILLI;
+    long timeoutMillis = computeTimeoutMillis(snapshot);
     return pending.getProposal().getUrgent() || rules.coversOpenPurge(snapshot)
         ? timeoutMillis
         : Math.max(timeoutMillis, rules.getRetentionMillis());

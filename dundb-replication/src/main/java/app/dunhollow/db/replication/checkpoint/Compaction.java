@@ -62,7 +62,7 @@ public final class Compaction implements SyncComponent {
         new CheckpointProposer(
             state, loop, scheduler, hiddenAncestors, rules, verifier, earlyCheckpoints);
     eraser = new CheckpointEraser(state, loop, rules, quota, hiddenAncestors);
-    reports = new StorageReports(state, loop, sessions, quota);
+    reports = new StorageReports(state, loop, sessions, quota, rules);
   }
 
   public StorageReports getReports() {

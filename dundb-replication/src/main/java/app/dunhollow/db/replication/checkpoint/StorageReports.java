@@ -35,6 +35,7 @@ public final class StorageReports {
   private final EventLoop loop;
   private final SyncSessionTable sessions;
   private final HostQuota quota;
+  private final CheckpointRules rules;
   private final Set<SyncSession> askedSessions = new HashSet<>(0);
 
   /**
@@ -48,7 +49,13 @@ public final class StorageReports {
   private @Nullable StorageReport latestReport;
   private long deadlineMillis;
 
-  StorageReports(ReplicaState state, EventLoop loop, SyncSessionTable sessions, HostQuota quota) {
+  StorageReports(
+      ReplicaState state,
+      EventLoop loop,
+      SyncSessionTable sessions,
+      HostQuota quota,
+      CheckpointRules rules) {
+    this.rules = rules;
     this.state = state;
     this.loop = loop;
     this.sessions = sessions;
@@ -149,8 +156,14 @@ public final class StorageReports {
     CheckpointState record = state.getCheckpoints().getRecord();
     Membership membership = state.getMembership();
     boolean hosted = !membership.getHosts().isEmpty();
+    // A concurrent checkpoint can be later than a purge, and still hold its values.
     boolean erased =
-        record.hasErasedBeforeMillis() && (!hosted || record.hasFilesErasedBeforeMillis());
+        record.hasErasedBeforeMillis()
+            && rules.findOpenPurge() == null
+            && !(record.hasErasing() && record.getPurging())
+            && (!hosted
+                || (record.hasFilesErasedBeforeMillis()
+                    && record.getFilesErasedBeforeMillis() >= record.getPurgedBeforeMillis()));
     GroupHosting hosting = membership.getHosting();
     StorageReport report = hosted ? latestReport : null;
     return new StorageStatus(

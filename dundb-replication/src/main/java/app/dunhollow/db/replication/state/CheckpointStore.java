@@ -25,7 +25,7 @@ public final class CheckpointStore {
   /** Twice the proposals of one retention period. Each keeps its snapshot stored. */
   private static final int MAX_PENDING_COUNT = 8;
 
-  private static final int MAX_CERTIFIER_COUNT = 8;
+  public static final int MAX_CERTIFIER_COUNT = 8;
   private static final ByteString KEY = RecordType.CHECKPOINTS.createKey();
 
   private final RecordStore store;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.StorageStatus;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
@@ -12,6 +13,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Retention;
+import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.PendingCheckpoint;
 import app.dunhollow.db.replication.snapshot.CheckpointSlot;
@@ -21,10 +23,12 @@ import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
 
@@ -167,6 +171,71 @@ class CompactionTest {
   }
 
   @Test
+  void purgeOfADemotedAdminKeepsTheOnlyCopyOfAnotherWritersCommit() {
+    TestMachine junior = writeOnlyCopyOnDemotedAdmin();
+
+    junior.replica.purge();
+    junior.replica.flush();
+    group.scheduler.advanceTime(RETENTION_MILLIS / 2);
+    group.network.healAllLinks();
+
+    group.assertWithin(60_000, () -> founder.disk.getRows().contains("only copy"));
+  }
+
+  @Test
+  @ExpectedToFail("A reader can forward another writer's commit, but not its own checkpoint")
+  void demotedAdminForwardsAnotherWritersCommitAfterTheRetentionPeriod() {
+    writeOnlyCopyOnDemotedAdmin();
+
+    group.scheduler.advanceTime(4 * RETENTION_MILLIS);
+    group.network.healAllLinks();
+
+    group.assertWithin(600_000, () -> founder.disk.getRows().contains("only copy"));
+  }
+
+  @Test
+  void purgeOfAJuniorAdminEndsOnceTheMostSeniorOneHasCertifiedIt() {
+    startGroup(0);
+    TestMachine junior = group.addMember(founder, Role.ADMIN);
+    group.partition(List.of(founder), List.of(member, junior));
+    junior.replica.purge();
+    junior.replica.flush();
+    group.scheduler.advanceTime(60_000);
+    assertThat(List.of(member, junior)).noneMatch(CompactionTest::hasErased);
+
+    group.network.healAllLinks();
+
+    group.assertWithin(
+        60_000,
+        () -> Stream.of(founder, member, junior).allMatch(machine -> countCommits(machine) == 0));
+  }
+
+  @Test
+  void reportsNoErasureWhileOnlyAConcurrentPurgeHasEnded() {
+    startGroup(3);
+    TestMachine junior = group.addMember(founder, Role.ADMIN);
+    group.network.isolateMachine(junior.transport);
+    junior.writeRow(TestDisk.DELETE_PREFIX + "row");
+    junior.replica.purge();
+    junior.replica.flush();
+    group.scheduler.advanceTime(1_000);
+    purge();
+    group.network.healAllLinks();
+
+    Long erasedBeforeMillis = null;
+    for (int attempt = 0; erasedBeforeMillis == null; attempt++) {
+      assertThat(attempt).isLessThan(1_000);
+      CompletableFuture<StorageStatus> status = junior.replica.requestStorageStatus();
+      group.assertWithin(10_000, status::isDone);
+      erasedBeforeMillis = status.join().erasedBeforeMillis();
+      group.scheduler.advanceTime(50);
+    }
+
+    assertThat(countCommits(junior)).isZero();
+    assertThat(group.hosts).allMatch(host -> countCommits(host) == 0);
+  }
+
+  @Test
   void refusesAWriterAndAPeriodOutOfRange() {
     startGroup(0);
     assertThatThrownBy(() -> member.replica.purge()).isInstanceOf(PermissionDeniedException.class);
@@ -187,6 +256,20 @@ class CompactionTest {
     founder.writeRows("row", 5, 100);
     member.writeRows("row of the member ", 5, 100);
     group.waitUntilQuiet();
+  }
+
+  private TestMachine writeOnlyCopyOnDemotedAdmin() {
+    startGroup(0);
+    TestMachine junior = group.addMember(founder, Role.ADMIN);
+    // It confirms the time, without which no retention period ends.
+    TestMachine reader = group.addMember(founder, Role.READER);
+    group.waitUntilQuiet();
+    group.partition(List.of(founder), List.of(member, junior, reader));
+    founder.changeRole(junior, Role.READER);
+    member.writeRow("only copy");
+    group.assertWithin(30_000, () -> member.getStatus().replicated());
+    member.powerOff();
+    return junior;
   }
 
   private void purge() {
