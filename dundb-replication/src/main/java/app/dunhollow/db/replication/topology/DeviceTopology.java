@@ -286,13 +286,27 @@ public final class DeviceTopology {
             hosts,
             upstream.getPeer(),
             upstream.getPeerRoute(),
-            repair.isPending() || upstream.findSnapshotError() != null);
+            repair.isPending()
+                || upstream.findSnapshotError() != null
+                || isUnprovenOnLongPath(upstream));
     for (Endpoint host : hosts) {
       if (!settled && connected.contains(host.id())) {
         candidates.add(new Candidate(host, DialPriority.NORMAL));
       }
     }
     return candidates;
+  }
+
+  /**
+   * On such a path every host has been dialed before the first answers. Those dials stay until
+   * {@code host} has replicated this device's writes, because it may have to report a cut, and a
+   * new dial would take seconds.
+   */
+  private boolean isUnprovenOnLongPath(SyncSession host) {
+    long roundTripMillis = host.getChannel().getStream().getRoundTripMillis();
+    return roundTripMillis > hosts.size() * HostDialPolicy.HEDGE_DELAY_MILLIS
+        && durability.getUnreplicatedEnd() > 0
+        && !loop.pollDeadline(host.getStartMillis() + 2 * roundTripMillis);
   }
 
   /** While its upstream is settling, a device of a large group does not wait for more members. */
