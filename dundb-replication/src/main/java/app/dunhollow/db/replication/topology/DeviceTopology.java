@@ -286,11 +286,11 @@ public final class DeviceTopology {
             hosts,
             upstream.getPeer(),
             upstream.getPeerRoute(),
-            repair.isPending()
-                || upstream.findSnapshotError() != null
-                || isUnprovenOnLongPath(upstream));
+            repair.isPending() || upstream.findSnapshotError() != null);
     for (Endpoint host : hosts) {
-      if (!settled && connected.contains(host.id())) {
+      boolean started = connected.contains(host.id()) || dials.find(host.id()) != null;
+      if ((!settled && connected.contains(host.id()))
+          || (started && isUnprovenOnLongPath(upstream))) {
         candidates.add(new Candidate(host, DialPriority.NORMAL));
       }
     }
