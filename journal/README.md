@@ -104,6 +104,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [A host's threads, and its group commit](host-threads.md)
 - [The head record](host-head-record.md)
 - [Joins, failovers and restarts without the engine](host-head-join.md)
+- [Repairing missed entries without sessions](host-tail-repair.md)
 - [One replication stream per pair of hosts](host-replication-stream.md)
 - [What each step saved a host, and what is left](host-join-cost.md)
 - [Host storage engine: RocksDB, not SQLite shards](host-storage-engine.md)
