@@ -65,3 +65,41 @@ say which side keeps the storm going. It is the first thing to repeat with separ
 
 A second run, with reconnects first, lost ten cores to steal and did not finish. So the limit for reconnects was not measured, nor this scenario on 42a1f311,
 nor the memory per connection; `--event kind=heap` is there for that.
+
+## With joins and failovers on the head record
+
+[host-head-join.md](host-head-join.md) has the changes, and the profile of what is left. Commits 42a1f311 and f55e8a07, the latter just before its last rebase, ran alternately on the same kind of idle machine, with 6,000 groups, a warm-up of 19 s
+and phases of 5 or 6 s. The generator used 1.0 to 1.6 cores, and CPU steal was at most 0.02. The first run of 42a1f311 had 0.8 cores of steal and collapsed, with a third of its commits unfinished; it is not in the table.
+
+| | Commit, 4,000/s | Reconnect, 2,500/s | Join and first write, 400/s |
+| --- | --- | --- | --- |
+| 42a1f311, µs | 2,583; 2,464 | 1,855; 1,789 | 13,915; 13,994 |
+| c305a55b, from above | 1,289-1,343 | 998-1,114 | 8,417-9,509 |
+| **f55e8a07**, µs | 1,087; 1,112; 1,143 | 1,000; 1,049; 1,035 | 6,812; 6,738; 6,931 |
+| Workers; network | 560; 305 | 345; 540 | 3,080; 2,050 |
+| The writer and timers; compiler and collector | 180; 60 | 85; 70 | 1,040; 520 |
+| p50 / p90 / p99, ms | 18.7 / 25 / 38 | 3.6 / 4.7 / 7-11 | 6.9 / 9.8 / 17-18 |
+| Goal, µs | 500 | 400 | 2,000 |
+
+**All three goals are still missed**, and the reconnect has not moved. Each host is at a tenth to a fifth of its cores, so nearly every step wakes a thread with cold caches. With a warm-up of 14 s at 1,000
+reconnects a second, a reconnect even took 1,450-1,490 µs, and a join 7,900-8,300. The commit's median doubled again, by the fsync interval of 10 ms.
+
+One host of 8 cores beside 100,000 connections; each line is one run. The first has the generator's own pauses of about 100 ms in its p99. The others ran the generator under ZGC, with `-Xms12g` for the hosts, and the second
+also with `-XX:MaxTenuringThreshold=1 -XX:+AlwaysPreTouch`, which showed no clear gain. Two more runs, one of them with ZGC in the hosts, did not end within their time limit, and printed nothing.
+
+| Commit | Idle, cores | Joins: p99 in ms and the host's cores, at 1,500; 2,000; 2,500 a second | Reconnects, at 7,500; 9,000 or 10,000 |
+| --- | --- | --- | --- |
+| 7303a76c | 1.37 | 98, 5.2; not run; 1,700 served, directly after the overload on the right | 167, 5.5; 7,800 of 10,000 served |
+| 3cd871e7 | | 95, 5.1; 44, 6.2; 1,750 served | 61, 5.1; 80, 6.4 at 9,000 |
+| 6f1bcb12, with one-way heartbeats; steal up to 0.14 | 0.86-0.89 | 40, 4.9; 61, 6.5; 1,865 served | 67, 5.3; 82, 6.5 at 10,000 |
+
+The generator used 4 to 7 of its 14 cores, and 9.5 to 11 in the overloads. In those, the other two owners rose from 2 to 7.5 cores, probably because joiners also asked them and the appends crossed.
+
+What stands in the way:
+
+1. A join costs its first host 2.4-2.8 ms at these rates, so 2,500 need all 8 cores. Half of that is in the transport and its sockets.
+2. Young collections take 25-50 ms about once a second, so they are the p99 of any load. On separate machines, the collector was 13% of a host, and 5 of those were the refinement of dirty cards, which
+   each store of a new object into an old session causes.
+
+Under [a list of 300](../prototypes/long-host-list), two short runs each, alternating: commit 1,289 and 1,396 µs against 1,228 and 1,222; reconnect 1,436 and 1,588 against 1,449 and 1,490; join 8,301 and 8,074
+against 7,918 and 8,298. That is 1-10% more, and 16 more packets per join. Three hosts with 2 million groups each were ready after 2.1 s, and had compared all groups 3.3 s later.
