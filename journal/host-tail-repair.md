@@ -20,3 +20,7 @@ the announced digest in its own log is ahead, and ends its task without a call.
 A missed snapshot, more than 64 entries or 64 KiB, a split commit, and copies that each lack something still need sessions. A missed control record other than an ordinary admission loads the engine of the lagging owner only.
 
 In `TailRepairTest`, 150 groups miss up to ten commits each. Their repair loads no engine on any owner.
+
+On real processes, one of three hosts with 1,500 groups was paused for 10 s under 500 commits and 100 reconnects a second. In the 6 s after its return the hosts took 2.2 cores instead of 1.3-1.6, commits had a p99 of 67 ms, and no
+copy was missing at the end. That is one run on a busy machine. **The gain over sessions was not measured**: both runs of a larger comparison exceeded their time limit. The simulator's hosts have too few groups to use this path; with
+it forced on, 500 seeds lost nothing, and two failed on a device, which was not analyzed further.
