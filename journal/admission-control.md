@@ -30,16 +30,17 @@ the rows, so they show only the shape of the failure. J, R and C are joins, reco
 | Target of 20 ms, newest first | 100 / 400 / 400 | The same | 68 / 77 / 1,409 | Normal | 3.9, saturated |
 | 50 ms, with failover and hedged writes (9acc0e92) | 45 / 900 / 900 | 135 / 2,700 / 2,700 | 25 / 76 / 1,183 | 60% of reconnects unfinished | 4.1, saturated |
 | Refusal on arrival, and no failover in an overloaded fleet | 60 / 1,200 / 1,200, with 2.5 of 3 cores | The same | 89 / 327 / 1,883 | Normal: p99 230 / 193 / 187 ms | 2.4 |
+| Joins with twice the weight, and a longer retry-after (66cf5db1) | Nearly 70 / 1,400 / 1,400, with 2.9 cores | 210 / 4,200 / 4,200 | 148 / 299 / 2,533 | Join p99 497 ms; 6% of reconnects unfinished; commit p99 2.8 s | 2.9 |
 
-The last row is about twice the capacity, not three times. With the controller's costs as weights, it serves 93% of a capacity that is extrapolated
-from 2.5 to 3 cores. A third of its joins were still refused, after which the weight of joins was doubled; that is not measured.
+The fourth row is about twice the capacity. The last is three times, for 20 s: it serves 104% of the capacity's operations, twice its joins and a fifth of its
+reconnects. Commits gain from waiting, because those of one stream share a pass. Recovery within 10 s is **missed**.
 
 Where the hosts' three cores went during the overload:
 
 | | Network threads | Workers | Compilers | Garbage collection | Writer | Packets from devices per second |
 | --- | --- | --- | --- | --- | --- | --- |
 | Third row | 0.95 | 0.89 | 0.49 | 0.32 | 0.25 | 64,000, and 20,000 dropped |
-| Last row | 0.74 | 1.03 | 0.65 | 0.25 | 0.27 | 28,000, and 290 dropped |
+| Fourth row | 0.74 | 1.03 | 0.65 | 0.25 | 0.27 | 28,000, and 290 dropped |
 
 ## Wrong guesses
 
@@ -52,7 +53,7 @@ Where the hosts' three cores went during the overload:
 
 ## What stands in the way
 
-- Commits are never refused, so their backlog after a long overload takes its time: 5 to 10 s after the 15 s above.
+- Commits are never refused, so their backlog after a long overload takes its time: about 10 s after 20 s at three times the capacity.
 - Pings and refusals are outside the controller. When they alone fill a network thread, sessions time out, and their devices add to the storm.
 - A handshake names no group, so the joiners of one group can fill the share of all joins.
 - `dundb_unsent_bytes` sees a saturated link only for transfers that exceed their first flight.

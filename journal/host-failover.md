@@ -35,13 +35,28 @@ event left commits at a p50 of 7 to 13 s for the remaining 40 s.
 | --- | --- | --- | --- |
 | Before the slower rounds | 86,000 | Over 20 s | 4.1 |
 | Rounds of 2 s, and of 4 s for the other hosts | 34,000 | 14 s; 23 s | 4.1 |
+| Rounds of 1.5 s for all (66cf5db1) | 68,000 | 16 s; 24 s | 4.2 |
 
-Those rounds missed two tests' limits for a heal, so all are now 1.5 s, which is not measured. The goal of 10 s needs 760 reconnects per core and second, beside the
+The slower rounds missed two tests' limits for a heal. Those of 1.5 s should send about 45,000 packets; the excess is not explained. The goal of 10 s needs 760 reconnects per core and second, beside the
 ordinary load. These hosts reached about 500.
+
+**Other events**, with 4,000 devices (2,000 for the upgrade), and per second 20 joins, 100 reconnects and 100 commits, shortly before 66cf5db1. The figures are the
+worst p99 of any 10 s, in ms. No run lost a write.
+
+| Event | Join | Commit | Goal |
+| --- | --- | --- | --- |
+| None | 199 | 89 | |
+| One host has a quarter of its core | 544 | 2,764 | Join 1,500 |
+| One host has 500 ms per fsync, and 5% loss to devices | 577 | 1,774 | Join 1,500 |
+| An erased host refills 97 MB at 2.5 MB/s | 899 | 1,774 | 50 MB/s, and 20% more: **missed** |
+| Upgrade from 42a1f311, one host every 20 s, without waiting for its repair | 1,723 | Some unfinished after 10 s | Join 2,000 |
+
+The refilling host was compiling, and loading engines for its devices, on the same core. It probably counted as loaded throughout, and so ran the smallest window of 16 groups;
+that was not traced. Refusing devices until the refill ends, and a guaranteed window in bytes, are the next things to try.
 
 ## What stands in the way
 
-- A repair by session loads two engines. A lagging host's catch-up for a device loads three, and counts as failed after 4 s, which makes that device dial all hosts.
+- A lagging host's catch-up for a device loads three, and counts as failed after 4 s, which makes that device dial all hosts.
 - After a pause, a host with millions of groups may not finish its comparison within 1.2 s. It then closes the streams of each group that has an event. The other
   hosts could instead name the appends that it has missed.
 - A load device cannot resend replicated entries, so a lagging host refuses its next commit, and it moves to another host.
