@@ -36,12 +36,12 @@ Each expiry of a timer wrote a new timer into an old session, which G1's refinem
 ## Measurements
 
 `rig bench fleet --hosts 1 --group-size 16 --groups-per-device 1 --joined-percent 12`, one host of four cores, a tenth of the devices on TCP, three runs each; no steal, and the generator below 0.8 cores.
-The first two columns alternated.
+The first two columns alternated; the third ran later, on a machine of the same kind. The goal is met at 50,000 connections, and **missed** at 3,300.
 
-| Per idle connection and second | 65f8ee7a | Heartbeats |
-| --- | --- | --- |
-| Of 50,000, µs | 12.3, 11.9, 12.6 | 10.5, 10.6, 10.7 |
-| Of 3,300, µs | 32.5, 30.7, 30.5 | 16.0, 17.2, 17.6 |
-| Packets up; down | 0.50; 0.50 | 0.07; 0.53 |
+| Per idle connection and second | 65f8ee7a | Heartbeats | And the two changes to timers |
+| --- | --- | --- | --- |
+| Of 50,000, µs | 12.3, 11.9, 12.6 | 10.5, 10.6, 10.7 | 8.7, 8.4, 8.6 |
+| Of 3,300, µs | 32.5, 30.7, 30.5 | 16.0, 17.2, 17.6 | 16.6, 15.2, 18.4 |
+| Packets up; down | 0.50; 0.50 | 0.07; 0.53 | The same |
 
 What is left at low load is the wake-up for each device's own ping, and the process's fixed cost.

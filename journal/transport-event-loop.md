@@ -87,8 +87,7 @@ With only 3,300 connections per host, an idle one costs 31-34 µs a second, agai
 | AES-GCM | 8 | Sending; receiving | 8; 3 |
 | The session's logic, mostly at its first access to each object | About 30 | Sleeping and polling; garbage collection | 6; 3 |
 
-Resumption would remove the curve operations, and so about meet the goal for reconnects. It needs a ticket that outlives the app's process, and an argument about replay and
-cloned disks, so it is not built. For idle connections, the next steps are a session in fewer objects, and all sockets on one loop while the load is low.
+[Resumption](session-resumption.md) and [heartbeats](heartbeats.md) came next.
 
 ## Overload
 
