@@ -18,7 +18,6 @@ import app.dunhollow.db.cli.user.MigrateCommand;
 import app.dunhollow.db.cli.user.RecoveryCommand;
 import app.dunhollow.db.cli.user.SqlCommand;
 import app.dunhollow.db.cli.user.StatusCommand;
-import app.dunhollow.db.cli.user.StorageCommand;
 import app.dunhollow.db.cli.user.SyncCommand;
 import app.dunhollow.db.server.command.CommandProvider;
 import app.dunhollow.db.server.command.ParentWatchdog;
@@ -54,7 +53,6 @@ public final class Main {
           JoinCommand.class,
           StatusCommand.class,
           MembersCommand.class,
-          StorageCommand.class,
           RecoveryCommand.class,
           SqlCommand.class,
           MigrateCommand.class,

@@ -18,7 +18,6 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.watch.GroupWatcher;
 import com.google.protobuf.ByteString;
-import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -86,10 +85,6 @@ final class EngineHolder {
 
   GroupId getGroupId() {
     return groupId;
-  }
-
-  Path getDatabaseFile() {
-    return context.files().getDatabaseFile(groupId);
   }
 
   long getLastUseMillis() {

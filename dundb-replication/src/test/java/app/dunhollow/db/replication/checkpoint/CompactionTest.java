@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.StorageStatus;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
@@ -32,6 +33,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
 
+  private static final FeatureSet FEATURES = FeatureSet.of(Feature.values());
   private static final long RETENTION_MILLIS = 600_000;
 
   private TestGroup group;
@@ -153,7 +155,7 @@ class CompactionTest {
   void keepsTheWholeLogOnAHostThatCanReturnToThePreviousRelease() {
     startGroup(3);
     TestMachine capped = group.hosts.remove(2);
-    capped.features = FeatureSet.ALL.withMaxLevel(FeatureSet.BASE_LEVEL);
+    capped.features = FEATURES.withMaxLevel(FeatureSet.BASE_LEVEL);
     capped.restartWith(capped.disk.copy());
     purge();
     group.waitUntilQuiet();
@@ -162,7 +164,7 @@ class CompactionTest {
 
   @Test
   void compactsAGroupOfOneDeviceWithoutPeers() {
-    group = new TestGroup(0, 50);
+    group = new TestGroup(0, 50, FEATURES);
     group.founder.writeRows("row", 10, 100);
     group.founder.replica.purge();
     group.founder.replica.flush();
@@ -249,7 +251,7 @@ class CompactionTest {
   }
 
   private void startGroup(int hostCount) {
-    group = new TestGroup(hostCount, 50);
+    group = new TestGroup(hostCount, 50, FEATURES);
     founder = group.founder;
     member = group.addMember();
     founder.replica.setRetention(RETENTION_MILLIS / 1_000);
