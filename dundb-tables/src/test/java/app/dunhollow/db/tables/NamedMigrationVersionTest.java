@@ -84,6 +84,18 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertFirstRows("SELECT id, points FROM tasks", "[[lion, 15]]");
   }
 
+  @Test
+  void onlyADeleteHasAFormatThatThePreviousReleaseKeepsForItsUpgrade() {
+    first.migrate("seconds", TO_SECONDS);
+    assertThat(first.commits).allMatch(commit -> commit.payload().byteAt(0) < 7);
+
+    first.migrate("clear", "DELETE FROM tasks");
+
+    assertThat(first.commits).anyMatch(commit -> commit.payload().byteAt(0) == 7);
+    second.receiveFrom(first);
+    assertThat(second.query("SELECT id FROM tasks")).isEqualTo("[]");
+  }
+
   private void assertFirstRows(String sql, String expectedRows) {
     exchangeAndMigrate();
     ensureSchema(first);

@@ -36,8 +36,14 @@ public record CommitPayload(
   /** Precedes the {@code dependencies}, and then any format but {@link #COUNTED_FORMAT}. */
   static final int DEPENDENT_FORMAT = 6;
 
+  /**
+   * Precedes {@link #DEPENDENT_FORMAT} and the formats after it if a version is that of a
+   * migration's DELETE. Commit 42a1f311 would otherwise skip the commit as invalid, for good.
+   */
+  static final int DERIVED_FORMAT = 7;
+
   /** A greater format byte belongs to a later release. */
-  static final int LATEST_FORMAT = DEPENDENT_FORMAT;
+  static final int LATEST_FORMAT = DERIVED_FORMAT;
 
   /** Returns whether only an admin may commit {@code groupName} and {@code schemaChanges}. */
   public static boolean needsAdmin(@Nullable String groupName, List<SchemaChange> schemaChanges) {

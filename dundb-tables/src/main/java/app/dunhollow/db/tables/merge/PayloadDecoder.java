@@ -67,6 +67,9 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
     BinaryReader prefix = new BinaryReader(bytes);
     BigInteger commitCount = readCommitCount(bytes, prefix);
     long format = prefix.readFixed(1);
+    if (format == CommitPayload.DERIVED_FORMAT) {
+      format = prefix.readFixed(1);
+    }
     List<SchemaChange> dependencies = List.of();
     if (format == CommitPayload.DEPENDENT_FORMAT) {
       dependencies = readDependencies(prefix, commitCount);

@@ -123,6 +123,9 @@ public final class PayloadEncoder {
       prefix.writeNumber(CommitPayload.COUNTED_FORMAT);
       prefix.writeBytes(Bytes.wrap(commitCount.toByteArray()));
     }
+    if (versions.keySet().stream().anyMatch(RetainedRow::isDerived)) {
+      prefix.writeNumber(CommitPayload.DERIVED_FORMAT);
+    }
     if (!dependencies.isEmpty()) {
       prefix.writeNumber(CommitPayload.DEPENDENT_FORMAT);
       prefix.writeNumber(dependencies.size());
