@@ -7,6 +7,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 - [Where a classroom's CPU goes](classroom-cpu.md)
 - [A classroom's uplink](classroom-uplink.md)
+- [A classroom's joiners pull their snapshot](classroom-joins.md)
 - [The first join in a new JVM](cold-start.md)
 - [From the start of a process to the first write](process-start.md)
 - [Dormant groups](dormant-groups.md)

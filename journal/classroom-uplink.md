@@ -23,6 +23,8 @@ second host, whose copy would cross the same uplink.
 
 ## Devices that reach each other: introductions
 
+[Pulled snapshots](classroom-joins.md) have replaced this design.
+
 | Question | Chosen | Rejected by reasoning |
 | --- | --- | --- |
 | When a port opens | After the donor has seen three joins from the address | At every join: a firewall prompt for each user. mDNS: often filtered, and needs a lock on Android |

@@ -51,6 +51,45 @@ The rings trade total bytes and one or two hops for the absence of a root. Where
 
 Seeds differ by over 1 s and 3x, so one seed cannot judge a change: seed 1 moved from 7.5 s to 9.0 s between two versions whose seeds 2 and 3 differed by 0.1 s.
 
+## Second pass
+
+Each row adds to those above it. Times are those of the last device, for seeds 1 and 2.
+
+| Change | Case | Before | After |
+| --- | --- | --- | --- |
+| **An outline precedes a large summary.** A probe of 430 bytes allows one packet until its address is validated, so a summary of over 14 tips took 2.7 s instead of 0.9 s. | Halves | 7.0-7.2 s | 5.2-5.4 s |
+| **A commit omits its author, key id and parent** (`CommitSlots`) | Bytes per commit; per heal of isolated devices | 7.8-8.0x; 8.4-9.3x | 6.8-7.0x; 7.4-7.5x |
+| **A sender keeps a session whose offer may have been requested.** Its end made every stream restart that had skipped the range. | 6,000 commits in isolation, seed 1 | 18.1 s, 17 restarts | 15.4 s |
+| [A backlog is sent on one of two crossing dials](bugs/backlog-on-both-dials.md) | One author's 450 KB at 1 Mbit/s | 15.3 s | 8.7 s |
+| A device keeps or starts dials to the other hosts while a distant upstream has not replicated its writes | Regression seed 38619 | 9.5 s | 8.0 s |
+| **At most 128 KiB are pushed while an offer is open** | 24 devices with 100 KB each | 111 MB | 94 MB |
+
+Where the time goes when 40 isolated devices heal in 8.2 s; the limit is a probe, its answer and one hop, 3.2 s:
+
+| Seconds | What happens |
+| --- | --- |
+| 0-1.4 | The next probe leaves, and arrives |
+| 1.4-4.1 | Outline, summary, first commits: three more one-way trips, two of them for the address validation |
+| 4.1-7.0 | Three more hops; half of the devices are done |
+| 7.0-8.2 | A tenth of the devices wait for a retransmission, and the last for two |
+
+After 300 s, 2.6 MB per device need 4.2 s of each uplink, but the uplinks are busy only half of the time: each of three waves waits 1.8 s for its offers and requests.
+
+| Tried | Result |
+| --- | --- |
+| No offer while the granted ranges occupy the uplink for over a round trip, or half of one | 18.5 s and 18.6 s against 18.1 s. The offers that overload a device leave before the first request arrives. |
+| No push at all above 32 KiB while an offer is open | 78 MB, but 10.3 s instead of 9.9 s |
+| Neighbor lists only on sessions without an open offer, or once a second | A member on 64 kbit/s dialed more peers, and took up to 66 s instead of 23 s. |
+| Letting a relayed session answer a probe with more than one packet | Not built: the relay applies the same limit. |
+
+**A heap of 128 MB** is not measured. `rig bench heal --members 300 --small-heap-mb 128` is meant for it, but its 300 simultaneous joins did not finish on eight cores.
+
+**Two tests are marginal.** `SlowMemberTest.slowDownlinkNeedsOnlyTheTransferTime` takes 22.3 s of 22.5 s, and nine of ten other seeds take up to 48 s: the transport sends the source's backlog 2.6 times
+into a queue of 16 KB. `LargeGroupTest`'s 24 isolated devices take 9.9 s of 10 s. Any change on the wire can tip either, and neither says much about that change.
+
+**Over `wss`,** 40 isolated devices on real processes took 14.5 and 20.0 s, and halves 9.7 and 10.3 s, on eight cores of an overloaded machine. It was not traced. An isolated device dials
+all 39 others, each on a TLS connection of its own; one connection per relay would avoid that.
+
 ## What failed
 
 - **A random non-neighbor every few seconds** was the plan for links that the rings do not use. It was not built: with 21 devices it finds a sole link within
@@ -70,5 +109,4 @@ Seeds differ by over 1 s and 3x, so one seed cannot judge a change: seed 1 moved
 
 - **Offering a range that is still expected** could save the 1.8 s of an offer on each hop of a long backlog.
 - **Announcing live entries on some sessions** instead of pushing them would cut the duplicates, at the price of a round trip whenever the pushed copy is lost.
-- **Joiners that serve each other over TCP.** On `school-local`, 60 joins in 10 s took up to 15.7 s on a loaded machine, and the donor sent every snapshot:
-  no joiner had finished before the last one arrived.
+- **Sending on the outline alone,** with assumptions for all that it names, would save the first commits 0.9 s.

@@ -352,7 +352,9 @@ those fixes, 2 of the 6,000 seeds from 3,000,001 on fail, each with a heal of 12
 | `RESTORE_KEEPS_MEMBER` | 9301094, 9309439, 9314373 | [Fixed](bugs/removed-copy-copied-again.md); they pass on the present code. |
 | `QUIESCENCE` | 9300367, 9306975 | Not diagnosed. An idle group still sent messages. Both pass on the present code. |
 | `JOIN_COMPLETES` | 9316185 | Not diagnosed. A joiner whose inviter's disk was erased stays at `AWAITING_KEY`. |
-| `WRITABLE_ONCE_SYNCED` | 9319821 | Not diagnosed. A synced device joins again after a clone with its key has left. |
+| `WRITABLE_ONCE_SYNCED` | 9319821 | A synced device joins again after a clone with its key has left. In seed 13004037 of commit eed5cdcd, it begins that join in the instant in which a host shows it the departure. Not fixed. |
 
-Seed 10428 fails `TIMELY_CONVERGENCE` on commit ffe5a412: a partial heal with one-way cuts, a cloned device and added hosts takes 13.2 s. It is not diagnosed.
-Seed 39201200 had a heal of 13.9 s on commit 350da6ba, with UDP blocked, which is not diagnosed either.
+Seed 10428 fails `TIMELY_CONVERGENCE` on commit ffe5a412: a partial heal with one-way cuts, a cloned device and added hosts takes 13.2 s. The only path leads through two hosts
+that had never stored the group. Over TCP each needs a connection, a proof and a catch-up, 6.7 s for the first and 4.2 s more for the second. That is more than delay and transfer alone.
+Seed 39201200 had a heal of 13.9 s on commit 350da6ba, with UDP blocked. Its author and its receiver both reconnect over TCP, and exchange a hash before their tips, so a large commit reaches the first host
+after 8.2 s. Neither seed is fixed.
