@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sync between healthy hosts ends by their confirmations, not by its timeout. */
 class SyncConfirmationTest {
@@ -12,7 +11,6 @@ class SyncConfirmationTest {
 
   /** The concurrent appends fail, so the member's host is syncing when later entries arrive. */
   @Test
-  @ExpectedToFail("A host does not request the confirmation that ends its sync")
   void entriesOfAnotherHostDuringASyncLeaveNoRepairPending() {
     VirtualDevice founder = VirtualDevice.found(fleet, fleet.credential, "first");
     founder.awaitReplicated();

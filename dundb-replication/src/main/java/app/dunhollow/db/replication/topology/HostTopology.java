@@ -143,7 +143,8 @@ public final class HostTopology {
 
   /** Returns the prefix of this log that the other hosts are asked to confirm at once. */
   public long getAwaitedPosition() {
-    long position = cursors.getAwaitedPosition();
+    // Such a sync ends by confirmations, also of the entries that came from other hosts.
+    long position = awaitsSessionEnd ? state.getLog().getEnd() : cursors.getAwaitedPosition();
     for (HostSync sync : syncs) {
       position = Math.max(position, sync.getTargetPosition());
     }
