@@ -65,3 +65,44 @@ The fleet did not recover in the remaining 230 s, which had further events. **Th
 engines and sessions, and that work did not wait for admission. Queues reached 7 to 28 s, repairs timed out and began again, and 2,400 were still pending after 80 s. The returning hosts
 also received 55 MB of padded dials a second. An erased host was refilled at 2.1 MB/s. No write was lost in the 10,889 groups that were checked.
 The generators lacked descriptors for 5,000 to 156,000 dials in each of these intervals, so real devices would have sent more.
+
+## With repair by tails, cheap refusals and heartbeats
+
+The same 7% of a region on new machines of a later processor generation, so the tables above are no exact baseline. Run A had nine generators, and commit 6f1bcb12 with
+the changes of 998409e2 and 09b65183. Run B had 21 generators and commit 0a5b5a31. Each is one run. The worst of the machines lost about two of its four cores to steal throughout, and the busier hosts 0.3 to 1.4.
+Ranges are over intervals of 10 s, and times are in seconds.
+
+| Event | Run A | Run B | Goal |
+| --- | --- | --- | --- |
+| None: joins within their budget | 98.3-100% | 97.8-100% | 99% |
+| Classrooms | 98.4-99.5% | 94.4-96.9% | 99% |
+| A zone drops all packets: join p99 | 6.7 to over 15; 12 unfinished | 3.8-9.3; none unfinished | 2 |
+| Its commits that took over 15 s | 0.1-12% | 18-50% | None |
+| Convergence after its heal, p99; time until latencies were normal | 4.4; 20 | 25; 30-40 | 10 |
+| One slow host: join p99 | Its limit of one core hardly bound | 1.0-1.7 at 0.4 cores | 1.5 |
+| All devices cut off for 20 s: convergence, p50 / p99 | 9.9 / 16.8 | 24.6 / 38% over 60 | 10 at the p99 |
+| Five times the joins and reconnects, three times the commits | All finished; join p99 1.3-1.6 | | |
+| 15 and 9 times, before the previous storm had ended | | 2-3% of reconnects and a quarter of commits served; not normal 30 s later | 90% of capacity |
+| An erased host | 305 MB in 37.5 s; join p99 3.0 at first | | 50 MB/s |
+| New processes without an event: p50; slowest | 1.4-1.5; 4.1 | 1.0-1.3; 3.4 | |
+| Groups that lost a replicated write or lack a copy | 0 of 14,000 | 0 of 14,000 | 0 |
+
+A join's p99 without an event is 0.7 to 6.1 s. Those joins are mostly within their budget, which grows with the group's bytes. In run B, 60 reconnects before the first fault took over 15 s; I did not find out why.
+Its generators also ran out of offline devices during the overload, so about a quarter of those reconnects were never sent.
+
+**My wrong guess was that run A's generators held the results back.** They were saturated in each storm, with turns of 1.4 s, so I added twelve. The results got much
+worse: slow generators had spared the hosts. Run B's still lacked descriptors for up to a million dials in 10 s, so real devices would send more yet.
+The commits differ too, in the device's dials on long paths, so I cannot attribute all of the difference. This is the traffic:
+
+| Run B, per host | Packets in; out, per second | Dials refused; streams served, per second | Computing | Kernel and tunnel | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| No event | 4,200-7,000; 6,500-10,500 | 0; 120-140 | 15-18% | 15-18% | 0-15% | 48-65% |
+| The first 10 s without a zone | 45,000-68,000; 29,000-36,000 | 3,400-4,000; 250-450 | 28-35% | 30-43% | 10-35% | 5-18% |
+| 10 to 20 s after the outage | 64,000-72,000; 58,000-65,000 | 6,000-7,000; 600-930 | 33-38% | 43-45% | 13-23% | 3-8% |
+
+**What fails first is the packet rate of dials.** A waiting device sends seven to eight packets and 5 KB a second, against 0.7 packets at rest. A host spends about ten packets on each dial that it refuses, and serves
+half of the 1,900 streams a second that the fastest host reached in run A. Admission control cannot shed that cost, because much of it lies in the kernel.
+After the outage, reading TCP alone is 7.5% of the hosts' samples and UDP 12%, although only a tenth of the devices need TCP. So the next change belongs on the device: one small packet
+until the host has answered it, no TCP fallback while UDP is answered with refusals, and one retry budget for all of a device's groups. I did not trace the last devices; a refusal tells them to wait for up to 30 s.
+
+The limit for the storm is 38,500 devices with 1.6 groups at about 0.5 ms each, on 12 usable cores: under 3 s.
