@@ -89,7 +89,7 @@ nothing and gave no wrong answer, but one heal with 900 ms between the hosts too
 ## Open
 
 - One simulator seed found a head record whose snapshot thresholds differed by 2 bytes: `SnapshotStore.selectIfBetter` gives a tie to the later completion, and a load to the later slot. Giving it to the later slot in both made that seed pass.
-  That is not applied, since it can change the regression seeds. A join stays correct, because the head sends no commit that any listed invitation excludes.
+  That is applied now, and `SnapshotTieTest` covers it.
 - A device that fails over with an unconfirmed write and no cursor still loads the engine, since the head assumes no ancestors.
 - Two owners that take entries of one group at the same moment fail each other's appends, and fall back to sessions. An overloaded host causes that, since joiners then also ask the second owner. The receiver could compare the
   frontier without its own latest entries.

@@ -534,9 +534,15 @@ public final class SnapshotStore {
     return coverage;
   }
 
+  /** A tie goes to the later slot, so that a load selects the same snapshot. */
   private void selectIfBetter(StoredSnapshot snapshot) {
-    if (snapshot.getState().getComplete()
-        && snapshot.getManifest().getWeight() >= getCurrentWeight()) {
+    if (!snapshot.getState().getComplete()) {
+      return;
+    }
+    long weight = snapshot.getManifest().getWeight();
+    if (current == null
+        || weight > getCurrentWeight()
+        || (weight == getCurrentWeight() && snapshot.getSlot() > current.getSlot())) {
       current = snapshot;
     }
   }

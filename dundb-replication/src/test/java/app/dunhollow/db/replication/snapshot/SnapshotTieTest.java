@@ -13,14 +13,12 @@ import app.dunhollow.db.replication.store.RecordStore;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SnapshotTieTest {
   private final Random random = new Random(1);
   private final GroupId groupId = new GroupId(Bytes.generateRandom(random, GroupId.LENGTH));
 
   @Test
-  @ExpectedToFail("A tie goes to the later completion in memory, but to the later slot in a load")
   void currentOfTwoEqualWeightsSurvivesALoad() {
     RecordStore store = new RecordStore(new MemoryGroupStore());
     EntryLog log = new EntryLog(store);
