@@ -131,3 +131,19 @@ The app's CPU time on one core with 20,000 rows, from three joins before 778ceda
   A static archive holds them, and saved 12% of the CPU before the join in one trial on busy cores. It needs a second step, and a JVM that rejects it loses the JDK's own archive too.
 - The other commands still serve HTTP to themselves. In `dundb sql`, the JDK's HTTP client alone takes a tenth of the CPU outside the compiler.
 - Nothing here has run on Android, where the build does most of this work.
+
+## On a faster machine
+
+[docs/performance.md](../docs/performance.md#a-new-process) now has commit 10fc6128 on a machine where 42a1f311 takes a half to three quarters of the times below. The network's share is larger there, so the ratios for four cores are worse
+although every time is shorter. Its former table had six joins per cell, of about commit bba0403a:
+
+| Program, rows | Floor | Cores | 42a1f311 | Then | Ratio | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| App, 500 | 0.12 | 4 | 2.22 (1.97-2.60) | 0.81 (0.77-0.92) | 0.36 | 0.5 |
+| | | 1 | 4.38 (3.64-5.41) | 1.98 (1.87-2.51) | 0.45 | 0.5 |
+| App, 20,000 | 0.59 | 4 | 2.33 (2.13-2.68) | 1.41 (1.25-1.56) | **0.60** | 0.5 |
+| | | 1 | 4.77 (4.49-6.15) | 3.74 (3.52-4.03) | **0.78** | 0.5 |
+| `dundb join`, 500 | 0.12 | 4 | 2.61 (2.17-2.97) | 0.73 (0.70-0.82) | 0.28 | 0.33 |
+| | | 1 | 5.04 (4.37-5.35) | 1.22 (1.14-1.35) | 0.24 | 0.33 |
+| `dundb join`, 20,000 | 0.59 | 4 | 2.80 (2.65-3.13) | 1.33 (1.28-1.49) | **0.48** | 0.45 |
+| | | 1 | 6.14 (5.91-7.35) | 2.22 (2.02-2.30) | 0.36 | 0.45 |

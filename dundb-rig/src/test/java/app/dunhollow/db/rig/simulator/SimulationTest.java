@@ -74,6 +74,20 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail("A partial heal takes 11.2 s; not diagnosed")
+  void partialHealWithZonesIsTimely() {
+    assertThat(runCommand("--first-seed", "14002177", "--seeds", "1", "--without=COMPACTION"))
+        .contains("1 seeds, 0 failed");
+  }
+
+  @Test
+  @ExpectedToFail("A device keeps STORAGE_FULL and does not become replicated; not diagnosed")
+  void deviceBecomesReplicatedAfterAFullDisk() {
+    assertThat(runCommand("--first-seed", "14000021", "--seeds", "1", "--without=COMPACTION"))
+        .contains("1 seeds, 0 failed");
+  }
+
+  @Test
   @ExpectedToFail("A joiner awaits a key after its inviter's disk was erased; not diagnosed")
   void joinCompletesAfterItsInviterIsErased() {
     assertThat(runCommand("--first-seed", "9316185", "--seeds", "1", "--without=COMPACTION"))
