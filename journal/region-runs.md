@@ -106,3 +106,10 @@ After the outage, reading TCP alone is 7.5% of the hosts' samples and UDP 12%, a
 until the host has answered it, no TCP fallback while UDP is answered with refusals, and one retry budget for all of a device's groups. I did not trace the last devices; a refusal tells them to wait for up to 30 s.
 
 The limit for the storm is 38,500 devices with 1.6 groups at about 0.5 ms each, on 12 usable cores: under 3 s.
+
+## At full size
+
+**The question:** at what share of the target's peak do nine hosts of 8 cores saturate, and on what? Extrapolating the 7% above gives 10 cores per host, of which 3 to 4 are
+the network's. But a busier host batches better, and those runs overstated the fan-out: 61% of their devices were connected, so each commit had 20 deliveries. The
+target has 550,000 of about 27 million. These runs use 400,000 groups, of whose devices 30% are connected at the peak; more would not fit the setup's time.
+Then, at the highest load that leaves room for the loss of a zone: which events does the fleet survive, before and after the changes to dials, repair and refill?

@@ -35,6 +35,9 @@ final class LoadGenerator implements AutoCloseable {
   /** The sessions that all generators together start at once during the setup, for each host. */
   private static final int SETUP_CONCURRENCY_PER_HOST = 48;
 
+  /** More of them for each millisecond of one-way delay, during which a host has no work. */
+  private static final int SETUP_CONCURRENCY_PER_DELAY_MILLI = 2;
+
   final LinkConditions conditions;
 
   private final MachineOptions machine;
@@ -47,7 +50,9 @@ final class LoadGenerator implements AutoCloseable {
     this.machine = machine;
     this.options = options;
     conditions = new LinkConditions(options.delayMillis, options.downlinkMegabits);
-    int concurrency = Math.max(1, SETUP_CONCURRENCY_PER_HOST * hostCount / countAllShards());
+    int hostConcurrency =
+        SETUP_CONCURRENCY_PER_HOST + SETUP_CONCURRENCY_PER_DELAY_MILLI * options.delayMillis;
+    int concurrency = Math.max(1, hostConcurrency * hostCount / countAllShards());
     while (machine.runsLoad() && shards.size() < machine.threadCount) {
       long seed = new SplittableRandom(options.seed).split().nextLong() + getPart(shards.size());
       shards.add(
