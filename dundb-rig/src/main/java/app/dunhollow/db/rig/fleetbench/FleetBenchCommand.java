@@ -91,6 +91,8 @@ public final class FleetBenchCommand implements Callable<Integer> {
       HostDisks disks = new HostDisks(hosts, population.seed);
       timeStep("dormant groups", () -> disks.writeDormantGroups(hostOptions.dormantGroupCount));
       timeStep(
+          "imported groups", () -> disks.writeLoadGroups(population, machine.countAllShards()));
+      timeStep(
           "hosts ready", () -> Tasks.runInParallel(hosts.listLocalIndexes(), hosts::startHost));
       timeStep("hosts settled", () -> checkSettled(hosts));
       timeStep(
@@ -179,8 +181,11 @@ public final class FleetBenchCommand implements Callable<Integer> {
     return quiet;
   }
 
-  private static void checkSettled(HostProcesses hosts) {
-    if (!hosts.awaitSettled(START_TIMEOUT)) {
+  private void checkSettled(HostProcesses hosts) {
+    // Once another machine founds groups, the fleet does not settle until that has finished.
+    if (!(machine.isDistributed()
+        ? hosts.awaitAnswers(START_TIMEOUT)
+        : hosts.awaitSettled(START_TIMEOUT))) {
       throw new IllegalStateException("The fleet has not settled within " + START_TIMEOUT);
     }
   }

@@ -13,9 +13,12 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.ContentKey;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.rig.fleetbench.device.PopulationOptions;
+import app.dunhollow.db.rig.fleetbench.device.PopulationPlan;
 import app.dunhollow.db.server.host.OfflineStorage;
 import app.dunhollow.db.server.proto.GroupCopy;
 import app.dunhollow.db.transport.SocketTransport;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,16 +68,44 @@ final class HostDisks {
                       Founding.create(dormantFounder, List.of(), credential, random);
                   copies.put(founding.getGroupId(), createCopy(founding, random));
                 }
-                storages.forEach(
-                    (index, storage) -> {
-                      MachineId host = list.getHosts().get(index).endpoint().id();
-                      Map<GroupId, GroupCopy> owned = new HashMap<>(copies);
-                      owned.keySet().removeIf(id -> !list.selectHostIds(id).contains(host));
-                      storage.importGroups(list, owned);
-                    });
+                importGroups(list, storages, copies);
               });
           Tasks.runInParallel(storages.values(), OfflineStorage::flushImports);
         });
+  }
+
+  /** Stores the groups of {@code --import-groups} that {@code shardCount} load threads derive. */
+  void writeLoadGroups(PopulationOptions options, int shardCount) {
+    if (!options.importsGroups || hosts.listLocalIndexes().isEmpty()) {
+      return;
+    }
+    FleetCredential credential = hosts.readCredential();
+    HostList list = credential.getHostList();
+    List<MachineId> localHosts =
+        hosts.listLocalIndexes().stream().map(index -> getHostId(list, index)).toList();
+    try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1)) {
+      openStorages(
+          storages -> {
+            Tasks.runOnThreads(
+                Runtime.getRuntime().availableProcessors(),
+                shardCount,
+                shardIndex -> {
+                  Map<GroupId, GroupCopy> copies = new HashMap<>();
+                  new PopulationPlan(options, credential, (int) shardIndex, shardCount, scheduler)
+                      .exportGroups(
+                          id -> !Collections.disjoint(list.selectHostIds(id), localHosts),
+                          (id, copy) -> {
+                            copies.put(id, copy);
+                            if (copies.size() == BATCH_GROUP_COUNT) {
+                              importGroups(list, storages, copies);
+                              copies.clear();
+                            }
+                          });
+                  importGroups(list, storages, copies);
+                });
+            Tasks.runInParallel(storages.values(), OfflineStorage::flushImports);
+          });
+    }
   }
 
   /** Kills the hosts, and returns the frontier of each group on each disk, by the host's name. */
@@ -108,6 +139,21 @@ final class HostDisks {
           }
         });
     return frontiers;
+  }
+
+  private static void importGroups(
+      HostList list, Map<Integer, OfflineStorage> storages, Map<GroupId, GroupCopy> copies) {
+    storages.forEach(
+        (index, storage) -> {
+          MachineId host = getHostId(list, index);
+          Map<GroupId, GroupCopy> owned = new HashMap<>(copies);
+          owned.keySet().removeIf(id -> !list.selectHostIds(id).contains(host));
+          storage.importGroups(list, owned);
+        });
+  }
+
+  private static MachineId getHostId(HostList list, int index) {
+    return list.getHosts().get(index).endpoint().id();
   }
 
   /** No device ever opens a dormant group, so random bytes stand for its ciphertext. */

@@ -28,6 +28,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -166,15 +167,13 @@ final class HostProcesses {
 
   /** Publishes the list, and returns whether no host had work left within {@code timeout}. */
   boolean awaitSettled(Duration timeout) {
-    return Tasks.waitUntil(
-        timeout,
-        () -> {
-          if (FleetStatus.publishAndQuery(fleet, null).isSettled()) {
-            return true;
-          }
-          Tasks.sleep(STATUS_INTERVAL);
-          return false;
-        });
+    return awaitStatus(timeout, FleetStatus::isSettled);
+  }
+
+  /** Publishes the list, and returns whether all hosts have answered within {@code timeout}. */
+  boolean awaitAnswers(Duration timeout) {
+    return awaitStatus(
+        timeout, status -> status.entries().stream().allMatch(entry -> entry.response() != null));
   }
 
   /** Returns whether the fleet was settled and the local hosts idle within {@code timeout}. */
@@ -200,6 +199,18 @@ final class HostProcesses {
     localHosts.forEach(
         (index, host) -> cpuMillis.put(index, host.process().getCpuTime().toMillis()));
     return cpuMillis;
+  }
+
+  private boolean awaitStatus(Duration timeout, Predicate<FleetStatus> condition) {
+    return Tasks.waitUntil(
+        timeout,
+        () -> {
+          if (condition.test(FleetStatus.publishAndQuery(fleet, null))) {
+            return true;
+          }
+          Tasks.sleep(STATUS_INTERVAL);
+          return false;
+        });
   }
 
   private Address allocateAddress() {

@@ -52,7 +52,7 @@ final class LoadGenerator implements AutoCloseable {
     conditions = new LinkConditions(options.delayMillis, options.downlinkMegabits);
     int hostConcurrency =
         SETUP_CONCURRENCY_PER_HOST + SETUP_CONCURRENCY_PER_DELAY_MILLI * options.delayMillis;
-    int concurrency = Math.max(1, hostConcurrency * hostCount / countAllShards());
+    int concurrency = Math.max(1, hostConcurrency * hostCount / machine.countAllShards());
     while (machine.runsLoad() && shards.size() < machine.threadCount) {
       long seed = new SplittableRandom(options.seed).split().nextLong() + getPart(shards.size());
       shards.add(
@@ -75,9 +75,7 @@ final class LoadGenerator implements AutoCloseable {
                     new FullDevices(directory, credential, options.seed, this::recordFailure);
               }
             });
-    callShards(
-        (shard, part) ->
-            shard.foundGroups(credential, (options.groupCount + part) / countAllShards()));
+    callShards((shard, part) -> shard.foundGroups(credential, part, machine.countAllShards()));
     Futures.awaitResult(founded);
   }
 
@@ -181,17 +179,13 @@ final class LoadGenerator implements AutoCloseable {
     return phase.load().joinRate() + phase.load().classroomJoinRate() > 0;
   }
 
-  private int countAllShards() {
-    return machine.generatorCount * machine.threadCount;
-  }
-
   /** Returns the index of a local shard among those of all machines. */
   private int getPart(int shardIndex) {
     return machine.getGeneratorIndex() * machine.threadCount + shardIndex;
   }
 
   private Load getShare(Phase phase, int part) {
-    return phase.load().computeShare(part, countAllShards());
+    return phase.load().computeShare(part, machine.countAllShards());
   }
 
   private <T> List<T> callShards(BiFunction<DeviceShard, Integer, CompletableFuture<T>> call) {

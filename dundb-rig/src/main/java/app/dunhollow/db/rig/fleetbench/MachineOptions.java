@@ -58,6 +58,11 @@ final class MachineOptions {
     return !isDistributed() || machineIndex == hostIndex;
   }
 
+  /** Returns the number of load threads on all machines. */
+  int countAllShards() {
+    return generatorCount * threadCount;
+  }
+
   boolean runsLoad() {
     return getGeneratorIndex() >= 0 && getGeneratorIndex() < generatorCount;
   }

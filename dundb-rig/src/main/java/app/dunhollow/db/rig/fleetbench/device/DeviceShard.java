@@ -86,8 +86,12 @@ public final class DeviceShard implements AutoCloseable {
     workload = new Workload(context, population);
   }
 
-  public CompletableFuture<Void> foundGroups(FleetCredential credential, int groupCount) {
-    return composeTask(() -> population.foundGroups(credential, groupCount));
+  public CompletableFuture<Void> foundGroups(
+      FleetCredential credential, int shardIndex, int shardCount) {
+    return composeTask(
+        () ->
+            population.foundGroups(
+                new PopulationPlan(context.options, credential, shardIndex, shardCount, loop)));
   }
 
   /** Gives every device a first session, and leaves {@code onlineCount} of them connected. */

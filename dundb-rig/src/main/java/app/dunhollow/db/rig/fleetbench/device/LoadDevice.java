@@ -28,9 +28,9 @@ final class LoadDevice {
   private int onlineMemberCount;
   private long instance;
 
-  LoadDevice(ShardContext context) {
+  LoadDevice(ShardContext context, Identity key) {
     this.context = context;
-    key = Identity.generate(context.random);
+    this.key = key;
     number = context.allocateDeviceNumber();
     supportsDatagrams = !context.drawPercent(context.options.tcpPercent);
     ignoresBackoff = context.drawPercent(context.options.noBackoffPercent);

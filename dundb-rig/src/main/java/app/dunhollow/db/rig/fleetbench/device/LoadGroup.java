@@ -1,9 +1,11 @@
 package app.dunhollow.db.rig.fleetbench.device;
 
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.ContentKey;
 import app.dunhollow.db.replication.membership.Founding;
@@ -87,6 +89,13 @@ final class LoadGroup {
 
   static ByteString getRow() {
     return BLOCK.substring(0, WRITE_BYTES);
+  }
+
+  /** Signs the commit that follows {@code parent}, or {@code author}'s first one. */
+  Entry signCommit(
+      Identity author, @Nullable EntryId parent, int kind, ByteString plaintext, Random random) {
+    List<EntryId> parents = parent == null ? List.of() : List.of(parent);
+    return Entry.sign(id, author, kind, parents, key.getId(), encrypt(plaintext, random));
   }
 
   ByteString encrypt(ByteString plaintext, Random random) {

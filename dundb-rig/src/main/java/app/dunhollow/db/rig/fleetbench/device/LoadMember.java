@@ -14,7 +14,6 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
 import app.dunhollow.db.replication.topology.HostDialPolicy;
-import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -110,24 +109,21 @@ final class LoadMember implements JoinHedging.Donors {
     return upstream;
   }
 
-  /** Signs the next commit of this member. The caller must append it. */
-  Entry signCommit(int kind, ByteString plaintext) {
-    Entry entry =
-        Entry.sign(
-            group.id,
-            device.key,
-            kind,
-            ownChain == null ? List.of() : List.of(ownChain.latest),
-            group.key.getId(),
-            group.encrypt(plaintext, context.random));
-    ownChain = group.recordEntry(entry.getId());
-    ownChain.writer = this;
-    return entry;
+  /** Makes this member the writer of the chain of {@code latestCommit}, if it has one. */
+  void adoptChain(@Nullable EntryId latestCommit) {
+    if (latestCommit != null) {
+      ownChain = group.recordEntry(latestCommit);
+      ownChain.writer = this;
+    }
   }
 
   /** Writes one row, whose deliveries are timed from {@code scheduledNanos}. */
   void commitWrite(long scheduledNanos, Runnable onReplicated) {
-    log.appendEntries(List.of(signCommit(Entry.KIND_COMMIT, LoadGroup.getRow())), onReplicated);
+    EntryId parent = ownChain == null ? null : ownChain.latest;
+    Entry entry =
+        group.signCommit(device.key, parent, Entry.KIND_COMMIT, LoadGroup.getRow(), context.random);
+    adoptChain(entry.getId());
+    log.appendEntries(List.of(entry), onReplicated);
     requireNonNull(ownChain).latestNanos = scheduledNanos;
     markCursorsOutdated(upstream);
     if (upstream != null) {

@@ -1,22 +1,17 @@
 package app.dunhollow.db.rig.fleetbench.device;
 
-import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.MachineId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The groups and devices of one loop, and which of those are connected. */
 final class Population {
-  private static final int SMALL_GROUP_BYTES = 1_024;
-
   /** Lets the device's last message arrive, from which the host takes its cursor. */
   private static final long LINGER_MILLIS = 5;
 
@@ -39,22 +34,20 @@ final class Population {
     this.concurrency = concurrency;
   }
 
-  /** Founds {@code groupCount} groups, whose devices are then offline. */
-  CompletableFuture<Void> foundGroups(FleetCredential credential, int groupCount) {
-    List<int[]> deviceIndexes = assignDevices(groupCount);
-    Map<Integer, LoadDevice> devices = new HashMap<>();
+  /** Founds the groups of {@code plan}, whose devices are then offline. */
+  CompletableFuture<Void> foundGroups(PopulationPlan plan) {
+    Map<MachineId, LoadDevice> devices = new LinkedHashMap<>();
     return TaskWindow.runTasks(
             context.loop,
-            groupCount,
+            plan.getGroupCount(),
             concurrency,
             (index, onEnd) -> {
               List<LoadDevice> members = new ArrayList<>();
-              for (int deviceIndex : deviceIndexes.get(index)) {
-                members.add(devices.computeIfAbsent(deviceIndex, key -> new LoadDevice(context)));
+              for (Identity key : plan.listKeys(index)) {
+                members.add(
+                    devices.computeIfAbsent(key.getId(), id -> new LoadDevice(context, key)));
               }
-              boolean joined =
-                  joinedGroups.size() * 100.0 < (index + 1) * context.options.joinedPercent;
-              return foundGroup(credential, members, joined, onEnd);
+              return foundGroup(plan, index, members, onEnd);
             })
         .thenRun(
             () -> {
@@ -144,47 +137,23 @@ final class Population {
   }
 
   private Runnable foundGroup(
-      FleetCredential credential, List<LoadDevice> devices, boolean joined, Runnable onEnd) {
-    int contentBytes =
-        context.options.groupBytes > 0
-            ? context.options.groupBytes
-            : TargetDistributions.drawContentBytes(context.random);
-    GroupFounder founder =
-        new GroupFounder(credential, devices, joined ? contentBytes : SMALL_GROUP_BYTES);
-    groups.add(founder.getGroup());
-    if (joined) {
-      joinedGroups.add(founder.getGroup());
+      PopulationPlan plan, int groupIndex, List<LoadDevice> devices, Runnable onEnd) {
+    InitialLog log = plan.createLog(groupIndex);
+    GroupFounder founder = new GroupFounder(log, devices);
+    groups.add(log.group);
+    if (plan.isJoined(groupIndex)) {
+      joinedGroups.add(log.group);
     }
-    founder.uploadGroup(onEnd);
+    if (plan.isImported(groupIndex)) {
+      founder.markImported();
+      context.loop.execute(onEnd);
+    } else {
+      founder.uploadGroup(onEnd);
+    }
     return () -> {
       if (!founder.cancelUpload()) {
         context.reportFailure("A group of the setup was not replicated");
       }
     };
-  }
-
-  /** Returns the distinct devices of each group, by index. */
-  private List<int[]> assignDevices(int groupCount) {
-    PopulationOptions options = context.options;
-    Random random = context.random;
-    int[] sizes = new int[groupCount];
-    Arrays.setAll(
-        sizes,
-        index ->
-            options.groupSize > 0 ? options.groupSize : TargetDistributions.drawGroupSize(random));
-    int membershipCount = Arrays.stream(sizes).sum();
-    List<Integer> memberships = new ArrayList<>();
-    for (int deviceIndex = 0; memberships.size() < membershipCount; deviceIndex++) {
-      int count =
-          options.groupsPerDevice > 0
-              ? options.groupsPerDevice
-              : TargetDistributions.drawGroupsPerDevice(random);
-      memberships.addAll(Collections.nCopies(count, deviceIndex));
-    }
-    Collections.shuffle(memberships, random);
-    Iterator<Integer> iterator = memberships.iterator();
-    return Arrays.stream(sizes)
-        .mapToObj(size -> IntStream.generate(iterator::next).limit(size).distinct().toArray())
-        .toList();
   }
 }

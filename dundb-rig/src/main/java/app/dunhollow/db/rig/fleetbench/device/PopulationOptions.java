@@ -26,6 +26,11 @@ public final class PopulationOptions {
       description = "Encoded rows of a group that gets joins; 0 for the target's mix.")
   int groupBytes = 35 * 1024;
 
+  @Option(
+      names = "--import-groups",
+      description = "Write the groups without joins to the hosts' disks, instead of founding them.")
+  public boolean importsGroups;
+
   @Option(names = "--member-commits", description = "One-row commits in each member's history.")
   int memberCommitCount = 1;
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.fleetbench.device;
 
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.runtime.Cancellable;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -120,7 +121,7 @@ final class Workload {
   private void joinGroup(LoadGroup group, long scheduledNanos, int timeoutMillis, boolean lingers) {
     OperationLog.Operation join =
         context.operations.startOperation(OperationKind.JOIN, scheduledNanos, timeoutMillis);
-    LoadDevice device = new LoadDevice(context);
+    LoadDevice device = new LoadDevice(context, Identity.generate(context.random));
     LoadMember member = new LoadMember(device, group, true);
     Cancellable timeout = startTimeout(scheduledNanos, timeoutMillis, device::disconnect);
     device.connect(

@@ -56,10 +56,11 @@ class DeviceShardTest {
   void everyOperationEndsWhileOneHostIsCutOff(int tcpPercent) throws IOException {
     options.tcpPercent = tcpPercent;
     options.groupSize = 4;
+    options.groupCount = 12;
     options.groupBytes = 100_000;
     FleetCredential credential = startFleet();
     try (DeviceShard shard = new DeviceShard(options, conditions, 1, 8, failures::add)) {
-      shard.foundGroups(credential, 12).join();
+      shard.foundGroups(credential, 0, 1).join();
       shard.connectDevices(ONLINE_COUNT).join();
       conditions.setLoss(
           credential.getHostList().getHosts().get(0).endpoint().addresses().get(0), 1);
