@@ -669,6 +669,30 @@ paths:
         '204':
           description: No content
         default: {$ref: '#/components/responses/Error'}
+  /v1/push-token:
+    put:
+      operationId: setPushToken
+      summary: Give the hosts of all groups the token by which they wake this device.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token]
+              properties:
+                token: {type: string, minLength: 1, description: 'Opaque; at most 1,024 bytes.'}
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: deletePushToken
+      summary: Make the hosts delete the push token.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
   /v1/device/sync:
     post:
       operationId: syncOnce

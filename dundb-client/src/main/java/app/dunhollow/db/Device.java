@@ -119,6 +119,19 @@ public interface Device extends AutoCloseable {
   /** The non-blocking form of {@link #syncOnce}. */
   CompletableFuture<Boolean> syncOnceAsync(Duration timeout);
 
+  /**
+   * Gives the hosts of all present and later groups an opaque token, such as that of FCM. They post
+   * it to their operator's URL when a group changes while this device is not connected. The token
+   * is on disk when the call returns, and at the hosts when the next {@link #syncOnce} succeeds.
+   * Repeating the present token does nothing.
+   *
+   * @param token at most 1,024 bytes in UTF-8
+   */
+  void setPushToken(String token);
+
+  /** Makes the hosts delete the token of {@link #setPushToken}. */
+  void deletePushToken();
+
   /** Reports that the operating system switched networks, so that the device redials at once. */
   void notifyNetworkChanged();
 

@@ -15,6 +15,7 @@ import app.dunhollow.db.cli.user.InviteCommand;
 import app.dunhollow.db.cli.user.JoinCommand;
 import app.dunhollow.db.cli.user.MembersCommand;
 import app.dunhollow.db.cli.user.MigrateCommand;
+import app.dunhollow.db.cli.user.PushTokenCommand;
 import app.dunhollow.db.cli.user.RecoveryCommand;
 import app.dunhollow.db.cli.user.SqlCommand;
 import app.dunhollow.db.cli.user.StatusCommand;
@@ -57,6 +58,7 @@ public final class Main {
           SqlCommand.class,
           MigrateCommand.class,
           SyncCommand.class,
+          PushTokenCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           NodeCommand.class,

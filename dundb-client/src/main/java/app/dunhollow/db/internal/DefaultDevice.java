@@ -88,7 +88,7 @@ public final class DefaultDevice implements Device {
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
       libraries.getResult();
-      registry = new GroupRegistry(machine, keys, files, executors, options.fleet);
+      registry = new GroupRegistry(machine, keys, files, executors, options);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);
       if (!machine.keys().isEmpty()) {
@@ -215,6 +215,18 @@ public final class DefaultDevice implements Device {
   }
 
   @Override
+  public void setPushToken(String token) {
+    registry.checkOpen();
+    registry.getPushToken().setToken(token);
+  }
+
+  @Override
+  public void deletePushToken() {
+    registry.checkOpen();
+    registry.getPushToken().deleteToken();
+  }
+
+  @Override
   public void notifyNetworkChanged() {
     network.notifyNetworkChanged();
     registry.notifyNetworkChanged();
@@ -269,6 +281,7 @@ public final class DefaultDevice implements Device {
             .toArray(CompletableFuture<?>[]::new);
     var unusedSync =
         CompletableFuture.allOf(waits)
+            .thenCompose(synced -> registry.getPushToken().whenRegistered(result))
             .handle(
                 (ignored, failure) ->
                     result.complete(failure == null && allGroupsOpen && !registry.isClosed()));

@@ -15,9 +15,13 @@ import app.dunhollow.db.internal.engine.GroupLock;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.join.EndpointMessages;
 import app.dunhollow.db.replication.proto.DormantRecord;
 import app.dunhollow.db.replication.watch.GroupWatcher;
 import com.google.protobuf.ByteString;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -196,6 +200,26 @@ final class EngineHolder {
     return present instanceof GroupEngine engine
         ? engine.getReader().getGroupName()
         : ((DormantState) present).getName();
+  }
+
+  /** Neither blocks nor opens the group. The result is empty if its engine closes or fails. */
+  CompletableFuture<Optional<DevicePushToken.GroupHosts>> requestHosts() {
+    Object present = requireNonNull(state.get());
+    if (present instanceof DormantState dormant) {
+      return CompletableFuture.completedFuture(
+          Optional.of(
+              new DevicePushToken.GroupHosts(
+                  context.openGroups().getWatchingMachine(),
+                  EndpointMessages.fromMessages(dormant.record().getHostsList()))));
+    }
+    Replica replica = ((GroupEngine) present).getReplica();
+    return CompletableFuture.supplyAsync(
+            () ->
+                Optional.of(
+                    new DevicePushToken.GroupHosts(
+                        replica.getMachine(), replica.getMembership().getHosts())),
+            replica.getExecutor())
+        .exceptionally(failure -> Optional.empty());
   }
 
   /** Returns whether the device has nothing left to send. */

@@ -9,6 +9,7 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.engine.EngineListener;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.GroupFiles;
@@ -48,6 +49,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
   private final EngineHolder.Context context;
   private final CallbackExecutors executors;
   private final @Nullable FleetCredential fleet;
+  private final DevicePushToken pushToken;
 
   /**
    * Includes the unreadable groups, which do not keep the others from working. Changed only under
@@ -62,11 +64,12 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       KeyGenerations keys,
       GroupFiles files,
       CallbackExecutors executors,
-      @Nullable FleetCredential fleet) {
+      DeviceOptions options) {
     this.machine = machine;
     this.files = files;
     this.executors = executors;
-    this.fleet = fleet;
+    fleet = options.fleet;
+    pushToken = new DevicePushToken(machine, options.dataDirectory, groups);
     openGroups = new OpenGroups(machine);
     context = new EngineHolder.Context(machine, keys, files, openGroups);
   }
@@ -79,6 +82,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       groups.put(groupId, group);
       holders.add(group.getHolder());
     }
+    pushToken.resumeToken();
     if (!holders.isEmpty()) {
       openGroups.queueOpen(() -> loadGroups(holders));
     }
@@ -127,6 +131,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       checkOpen();
       if (groups.remove(holder.getGroupId(), group)) {
         files.deleteGroup(holder.getGroupId());
+        pushToken.markChanged(holder.getGroupId());
       }
     }
   }
@@ -171,6 +176,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
 
   void notifyNetworkChanged() {
     listOpenReplicas().forEach(Replica::notifyNetworkChanged);
+    pushToken.retryNow();
     openGroups.requestExchange();
   }
 
@@ -199,6 +205,10 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     return listener;
   }
 
+  DevicePushToken getPushToken() {
+    return pushToken;
+  }
+
   @Nullable FleetCredential getFleet() {
     return fleet;
   }
@@ -212,6 +222,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     synchronized (this) {
       closed = true;
     }
+    pushToken.close();
     for (DefaultGroup group : groups.values()) {
       try {
         group.close(/* staysDormant= */ groups.size() > OpenGroups.TARGET_COUNT);
@@ -324,6 +335,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
         checkOpen();
         groups.put(groupId, group);
       }
+      pushToken.markChanged(groupId);
       return group;
     } catch (RuntimeException e) {
       group.close(/* staysDormant= */ false);
@@ -334,6 +346,17 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
 
   private DefaultGroup createGroup(GroupId groupId) {
     return new DefaultGroup(
-        this, executors, listener -> new EngineHolder(context, groupId, listener));
+        this,
+        executors,
+        listener ->
+            new EngineHolder(
+                context,
+                groupId,
+                new EngineListener(
+                    () -> {
+                      listener.onStatusChanged().run();
+                      pushToken.markChanged(groupId);
+                    },
+                    listener.onChange())));
   }
 }

@@ -117,6 +117,9 @@ public interface HostPolicy {
     return () -> {};
   }
 
+  /** Reports that the log of a group has gained entries from {@code peer}. Must not block. */
+  default void recordEntries(GroupId groupId, MachineId peer) {}
+
   /** Returns whether {@code host} has answered in the present epoch. */
   default boolean hasReached(MachineId host) {
     return true;

@@ -13,6 +13,8 @@ import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;
 import app.dunhollow.db.server.host.NativeEd25519;
 import app.dunhollow.db.server.metrics.MetricsServer;
+import app.dunhollow.db.server.push.HttpPushReceiver;
+import app.dunhollow.db.server.push.PushReceiver;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,13 @@ public final class HostCommand extends ServerCommand {
           "Keep this host's groups at or below this feature level, so that the fleet can be rolled back.")
   private int maxFeatureLevel = FeatureSet.LATEST_LEVEL;
 
+  @Option(
+      names = "--push-url",
+      paramLabel = "URL",
+      description =
+          "Post the tokens of unconnected devices here when their groups change, with DUNDB_PUSH_BEARER_TOKEN if that is set.")
+  private @Nullable String pushUrl;
+
   @Mixin private final ProxyOption proxy = new ProxyOption();
 
   @Mixin private final MetricsOption metricsOption = new MetricsOption();
@@ -66,6 +75,10 @@ public final class HostCommand extends ServerCommand {
   @Override
   protected String start() {
     Address metrics = metricsOption.parseAddress();
+    PushReceiver pushReceiver =
+        pushUrl == null
+            ? null
+            : new HttpPushReceiver(pushUrl, System.getenv("DUNDB_PUSH_BEARER_TOKEN"));
     HostOptions options =
         new HostOptions(
             FleetFiles.readKey(requireNonNull(keyFile)),
@@ -78,6 +91,9 @@ public final class HostCommand extends ServerCommand {
     NativeEd25519.installInBackground();
     LinuxDatagramSocket.install();
     Host host = closeOnStop(new Host(options));
+    if (pushReceiver != null) {
+      host.setPushReceiver(pushReceiver);
+    }
     var unused = host.whenFailed().thenAccept(this::stopWithFailure);
     String addresses = "listen=" + host.getListenAddress().getServerUri().getAuthority();
     if (metrics == null) {

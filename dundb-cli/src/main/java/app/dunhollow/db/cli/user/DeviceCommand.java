@@ -62,6 +62,10 @@ abstract class DeviceCommand implements Callable<Integer> {
     return json;
   }
 
+  final Duration getReplicationTimeout() {
+    return Duration.ofSeconds(Math.max(0, replicationTimeoutSeconds));
+  }
+
   final PrintWriter getOut() {
     return requireNonNull(spec).commandLine().getOut();
   }
@@ -87,7 +91,7 @@ abstract class DeviceCommand implements Callable<Integer> {
 
   /** Keeps an embedded device open until its changes are replicated, or says that they are not. */
   final void awaitReplication(DeviceSession session, String groupId) throws IOException {
-    Duration timeout = Duration.ofSeconds(Math.max(0, replicationTimeoutSeconds));
+    Duration timeout = getReplicationTimeout();
     if (session.getEmbeddedDevice() != null
         && !session.awaitStatus(groupId, "replicated", timeout).path("replicated").asBoolean()) {
       getErr()

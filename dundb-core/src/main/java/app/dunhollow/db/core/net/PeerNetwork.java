@@ -1,5 +1,6 @@
 package app.dunhollow.db.core.net;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import com.google.protobuf.ByteString;
@@ -45,6 +46,11 @@ public interface PeerNetwork {
 
   /** Keeps this machine registered at {@code relay} until every such request is cancelled. */
   Cancellable registerAtRelay(Address relay);
+
+  /** Returns null unless {@code peer} has a session with an open stream. */
+  default @Nullable PeerLiveness findLiveness(MachineId peer) {
+    return null;
+  }
 
   RelayDirectory getRelayDirectory();
 

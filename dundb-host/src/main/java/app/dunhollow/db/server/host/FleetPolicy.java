@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +64,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private final AtomicInteger backgroundRepairCount = new AtomicInteger();
   private final FeatureSet ownFeatures;
   private volatile @Nullable WatchServer watchServer;
+  private volatile BiConsumer<GroupId, MachineId> entryListener = (groupId, peer) -> {};
 
   /** What each host announced in its latest answer to a poll. */
   private final Map<MachineId, FeatureSet> hostFeatures = new ConcurrentHashMap<>();
@@ -84,6 +86,15 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   public Cancellable requestSessions(GroupId groupId, Set<MachineId> devices) {
     WatchServer server = watchServer;
     return server == null ? () -> {} : server.requestSessions(groupId, devices);
+  }
+
+  void setEntryListener(BiConsumer<GroupId, MachineId> listener) {
+    entryListener = listener;
+  }
+
+  @Override
+  public void recordEntries(GroupId groupId, MachineId peer) {
+    entryListener.accept(groupId, peer);
   }
 
   void startPauseDetection() {

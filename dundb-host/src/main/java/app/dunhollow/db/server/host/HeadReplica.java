@@ -230,6 +230,9 @@ final class HeadReplica {
     } catch (CorruptRecordException e) {
       return false;
     } finally {
+      if (loaded.log().getEnd() > previousEnd) {
+        policy.recordEntries(groupId, session.getPeer());
+      }
       forwardingDue |=
           loaded.log().getEnd() > previousEnd || message.getBatch().getConfirmationRequested();
     }
@@ -472,7 +475,8 @@ final class HeadReplica {
     return session;
   }
 
-  private @Nullable GroupHead loadHead() {
+  /** Returns null if the group needs its engine. */
+  @Nullable GroupHead loadHead() {
     GroupHead loaded = head;
     if (loaded == null) {
       loaded = GroupHead.load(groupId, getStore(), groupStore);

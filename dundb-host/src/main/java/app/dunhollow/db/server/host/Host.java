@@ -13,6 +13,7 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.push.PushReceiver;
 import app.dunhollow.db.transport.SocketTransport;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import io.micrometer.core.instrument.Gauge;
@@ -114,6 +115,11 @@ public final class Host implements MeterBinder, AutoCloseable {
 
   public Address getListenAddress() {
     return requireNonNull(transport.getListenAddress());
+  }
+
+  /** Starts to wake devices through {@code receiver}. Call it before {@link #bindTo}. */
+  public void setPushReceiver(PushReceiver receiver) {
+    service.setPushReceiver(receiver);
   }
 
   /** See {@link HostService#isReady}. */

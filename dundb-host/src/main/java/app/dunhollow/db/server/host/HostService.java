@@ -9,7 +9,10 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.push.PushCall;
 import app.dunhollow.db.replication.watch.WatchServer;
+import app.dunhollow.db.server.push.PushReceiver;
+import app.dunhollow.db.server.push.PushService;
 import app.dunhollow.db.transport.session.HandshakeAdmission;
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -34,6 +37,7 @@ public final class HostService implements MeterBinder {
   private final Maintenance maintenance;
   private final FleetCallServer callServer;
   private final WatchServer watchServer;
+  private final PushService push;
   private final boolean servesWatches;
   private final ReleaseMeters releases = new ReleaseMeters();
   private final Scheduler scheduler;
@@ -104,6 +108,8 @@ public final class HostService implements MeterBinder {
                     : null,
             startupGate::awaitsComparison);
     policy.setWatchServer(watchServer);
+    push = new PushService(machine, policy, new HostedSubscriptions(storage, groups));
+    policy.setEntryListener(push::recordEntries);
     maintenance.startTasks(watchServer::handleDigestChange);
     machine.network().acceptStreams(this::acceptStream);
   }
@@ -128,6 +134,11 @@ public final class HostService implements MeterBinder {
     return admission;
   }
 
+  /** See {@link PushService#setReceiver}. */
+  public void setPushReceiver(PushReceiver receiver) {
+    push.setReceiver(receiver);
+  }
+
   public void setHeadObserver(HeadObserver observer) {
     groups.setHeadObserver(observer);
   }
@@ -143,6 +154,7 @@ public final class HostService implements MeterBinder {
     admission.bindTo(registry);
     requests.bindTo(registry);
     releases.bindTo(registry);
+    push.bindTo(registry);
     FunctionCounter.builder("dundb.engine.loads", groups, HostedGroups::getEngineStartCount)
         .description("Times that a group needed more than its head record")
         .register(registry);
@@ -161,14 +173,22 @@ public final class HostService implements MeterBinder {
       }
 
       releases.countStream(openingMessage);
+      push.recordStream(stream.getPeer());
       return startupGate.acceptStream(stream, openingMessage);
     }
     if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
       return new ReplicationReceiver(stream, groups, scheduler);
     }
     if (servesWatches && openingMessage.startsWith(WatchServer.HEADER)) {
+      push.recordStream(stream.getPeer());
       return requests.acceptOtherStream(
           WorkClass.RECONNECT, () -> watchServer.acceptStream(stream, openingMessage));
+    }
+    if (openingMessage.startsWith(PushCall.HEADER)) {
+      return fromHost
+          ? push.acceptStream(stream, openingMessage)
+          : requests.acceptOtherStream(
+              WorkClass.RECONNECT, () -> push.acceptStream(stream, openingMessage));
     }
     return callServer.acceptStream(stream, openingMessage);
   }

@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.GroupHandover;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.proto.Append;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -155,6 +157,34 @@ final class HostedGroup implements ReplicaListener {
                         .thenAccept(callback);
               });
         });
+  }
+
+  /** See {@link HostedGroups#runWithMembers}. Returns false if the group is closed. Any thread. */
+  boolean tryRunWithMembers(Consumer<@Nullable Predicate<MachineId>> task) {
+    return tryExecute(
+        () -> {
+          GroupHead loaded =
+              engineStreams == null && !replica.isClosed() && tryHead(() -> head.loadHead() != null)
+                  ? head.loadHead()
+                  : null;
+          if (loaded == null) {
+            runWithEngine(() -> task.accept(findEngineMembers()));
+          } else {
+            scheduleTimer(QUIET_MILLIS);
+            task.accept(loaded::isMember);
+          }
+        });
+  }
+
+  private @Nullable Predicate<MachineId> findEngineMembers() {
+    try {
+      replica.requestPass();
+      Membership membership = replica.getMembership();
+      return device -> !membership.isDeleted() && membership.getRole(device) != null;
+    } catch (RuntimeException e) {
+      // The group is closed, erased or unreadable.
+      return null;
+    }
   }
 
   /** Acts on a change of the host's policy. Any thread. */

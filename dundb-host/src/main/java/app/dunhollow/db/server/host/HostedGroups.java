@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -116,6 +117,23 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
       }
     }
     callback.accept(false);
+  }
+
+  /**
+   * Runs {@code task} on the executor of a stored group, with a test of whether a device is a
+   * member. That test is null if the group cannot be read; the task may then run on any thread.
+   */
+  void runWithMembers(
+      GroupId groupId, BiConsumer<HostedGroup, @Nullable Predicate<MachineId>> task) {
+    for (int lookupCount = 1; ; lookupCount++) {
+      HostedGroup group = getGroup(groupId);
+      if (group.tryRunWithMembers(isMember -> task.accept(group, isMember))) {
+        return;
+      } else if (lookupCount == MAX_LOOKUP_COUNT) {
+        task.accept(group, null);
+        return;
+      }
+    }
   }
 
   void recordEngineStart() {

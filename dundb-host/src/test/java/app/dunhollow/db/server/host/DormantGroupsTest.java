@@ -311,7 +311,7 @@ class DormantGroupsTest {
   }
 
   /** The port is below the ephemeral range, so no connection takes it while its host is down. */
-  private static Address findFreeAddress() {
+  static Address findFreeAddress() {
     while (true) {
       int port = ThreadLocalRandom.current().nextInt(10_000, 32_768);
       try (ServerSocket unused = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
@@ -322,7 +322,7 @@ class DormantGroupsTest {
     }
   }
 
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(System.nanoTime()).as("Time of the wait").isLessThan(deadlineNanos);

@@ -20,6 +20,7 @@ import app.dunhollow.db.server.fleet.FleetCall;
 import app.dunhollow.db.server.fleet.FleetStatus;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.server.push.PushReceiver;
 import app.dunhollow.db.transport.session.SessionNetwork;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
@@ -197,6 +198,7 @@ final class VirtualFleet {
     SessionNetwork sessions;
     MeterRegistry meters;
     FeatureSet features = FeatureSet.ALL;
+    PushReceiver pushReceiver;
 
     /** What the admission controller measures. */
     long queueDelayMillis;
@@ -229,6 +231,9 @@ final class VirtualFleet {
               new LoadSignals(() -> queueDelayMillis, () -> 0, 1),
               list -> {});
       sessions.setHandshakeAdmission(service.getHandshakeAdmission());
+      if (pushReceiver != null) {
+        service.setPushReceiver(pushReceiver);
+      }
       meters = new SimpleMeterRegistry();
       service.bindTo(meters);
     }

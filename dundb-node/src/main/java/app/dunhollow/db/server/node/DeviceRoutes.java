@@ -2,6 +2,7 @@ package app.dunhollow.db.server.node;
 
 import static app.dunhollow.db.server.node.WorkerPools.Kind.QUERY;
 import static app.dunhollow.db.server.node.WorkerPools.Kind.STATUS;
+import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
 
 import app.dunhollow.db.server.node.http.Response;
 import java.time.Duration;
@@ -20,6 +21,8 @@ final class DeviceRoutes {
     router.addRoute("PUT", "/v1/device/mode", STATUS, DeviceRoutes::setMode);
     router.addAsyncRoute("POST", "/v1/device/sync", STATUS, DeviceRoutes::syncOnce);
     router.addRoute("POST", "/v1/device/network-change", STATUS, DeviceRoutes::reportNetworkChange);
+    router.addRoute("PUT", "/v1/push-token", WRITE, DeviceRoutes::setPushToken);
+    router.addRoute("DELETE", "/v1/push-token", WRITE, DeviceRoutes::deletePushToken);
     router.addRoute("POST", "/v1/qr-code", QUERY, DeviceRoutes::encodeQrCode);
   }
 
@@ -43,6 +46,16 @@ final class DeviceRoutes {
 
   private static Response reportNetworkChange(ApiRequest request) {
     request.device().notifyNetworkChanged();
+    return Response.ofNoContent();
+  }
+
+  private static Response setPushToken(ApiRequest request) {
+    request.device().setPushToken(request.parseBody("token").getString("token"));
+    return Response.ofNoContent();
+  }
+
+  private static Response deletePushToken(ApiRequest request) {
+    request.device().deletePushToken();
     return Response.ofNoContent();
   }
 

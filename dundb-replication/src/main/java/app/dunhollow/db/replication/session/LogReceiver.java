@@ -214,6 +214,9 @@ public final class LogReceiver {
           }
           sender.markHeldByPeer(entry.getId());
         });
+    if (appendedCount.get() > 0) {
+      sessions.recordEntries(peer);
+    }
 
     // Two machines that dialed each other would otherwise return each entry on the other session.
     for (SyncSession sibling : sessions.listSiblings(channel)) {

@@ -182,4 +182,11 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
   private boolean isWithDevice(SyncSession session) {
     return !isHost(session.getPeer());
   }
+
+  /** See {@link HostPolicy#recordEntries}. */
+  void recordEntries(MachineId peer) {
+    if (hostPolicy != null) {
+      hostPolicy.recordEntries(state.getGroupId(), peer);
+    }
+  }
 }

@@ -127,10 +127,15 @@ public final class RecordStore {
   }
 
   public void putBytes(ByteString key, ByteString value) {
+    bufferChange(key, addChecksum(key, value));
+  }
+
+  /** Returns {@code value} as the underlying store holds it. */
+  public static ByteString addChecksum(ByteString key, ByteString value) {
     byte[] stored = new byte[value.size() + Integer.BYTES];
     value.copyTo(stored, 0);
     ByteBuffer.wrap(stored).putInt(value.size(), computeChecksum(key, value));
-    bufferChange(key, Bytes.wrap(stored));
+    return Bytes.wrap(stored);
   }
 
   public void putMessage(ByteString key, MessageLite message) {

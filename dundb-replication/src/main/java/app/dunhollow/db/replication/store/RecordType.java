@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 
 /** The key ranges of a group's store. Each key starts with the byte of its type. */
 public enum RecordType {
+  /** On a host: device id to {@code PushSubscription}. */
+  PUSH('@'),
   /** On a host: the only {@code HeadRecord}; may be outdated or missing. */
   HEAD('A'),
   /** Branch index to {@code BranchRecord}. */

@@ -37,6 +37,11 @@ public final class RttEstimator {
     return Math.max(smoothedMicros, latestMicros);
   }
 
+  /** Returns whether the estimate is more than the initial upper bound. */
+  public boolean hasSample() {
+    return sampled;
+  }
+
   public long getMinMicros() {
     return minMicros;
   }

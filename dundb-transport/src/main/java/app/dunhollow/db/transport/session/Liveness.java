@@ -76,6 +76,10 @@ final class Liveness {
     return state;
   }
 
+  long getLastPacketMicros() {
+    return lastPacketMicros;
+  }
+
   boolean isStalled() {
     return stallMonitor.isStalled();
   }

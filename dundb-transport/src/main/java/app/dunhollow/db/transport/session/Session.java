@@ -1,6 +1,7 @@
 package app.dunhollow.db.transport.session;
 
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.PeerLiveness;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
@@ -97,6 +98,12 @@ final class Session implements PathFinder.Listener {
 
   StreamMultiplexer getStreams() {
     return streams;
+  }
+
+  PeerLiveness describeLiveness() {
+    long silenceMicros = context.getNowMicros() - liveness.getLastPacketMicros();
+    return new PeerLiveness(
+        silenceMicros / 1_000, rtt.hasSample() ? rtt.getSmoothedMicros() / 1_000 : 0);
   }
 
   long getId() {

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.LocalPort;
+import app.dunhollow.db.core.net.PeerLiveness;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.RelayDirectory;
@@ -29,6 +30,7 @@ import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -190,6 +192,21 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
    */
   public long countUnsentBytes() {
     return unsentBytes.sum();
+  }
+
+  @Override
+  public @Nullable PeerLiveness findLiveness(MachineId peer) {
+    PeerSessions sessions = peers.get(new PeerKey(peer, false));
+    if (sessions == null) {
+      return null;
+    }
+    synchronized (sessions.getPeer()) {
+      return sessions.getSessions().stream()
+          .filter(session -> !session.getStreams().isEmpty())
+          .map(Session::describeLiveness)
+          .min(Comparator.comparingLong(PeerLiveness::silenceMillis))
+          .orElse(null);
+    }
   }
 
   public int countSessions() {
