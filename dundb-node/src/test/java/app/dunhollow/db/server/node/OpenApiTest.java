@@ -168,6 +168,8 @@ class OpenApiTest extends ApiFixture {
         .isEqualTo(second.getId());
     callOperation("PUT", SECOND + "/v1/device/mode", Map.of("background", true));
     callOperation("POST", SECOND + "/v1/device/network-change", null);
+    callOperation("PUT", SECOND + "/v1/push-token", Map.of("token", "opaque"));
+    callOperation("DELETE", SECOND + "/v1/push-token", null);
     assertThat(
             callOperation("POST", SECOND + "/v1/device/sync", Map.of("timeout_ms", 30_000))
                 .path("synced")
