@@ -57,6 +57,7 @@ final class Session implements PathFinder.Listener {
   private @Nullable PathFinder pathFinder;
   private List<NetworkPath> usedPaths = List.of();
   private long clockOffsetMillis;
+  private long confirmationMicros;
   private long lastInitiationMicros;
   private long lastUsedMicros;
   private long addressRenewalMicros = Long.MIN_VALUE;
@@ -102,8 +103,8 @@ final class Session implements PathFinder.Listener {
 
   PeerLiveness describeLiveness() {
     long silenceMicros = context.getNowMicros() - liveness.getLastPacketMicros();
-    return new PeerLiveness(
-        silenceMicros / 1_000, rtt.hasSample() ? rtt.getSmoothedMicros() / 1_000 : 0);
+    long roundTripMicros = rtt.hasSample() ? rtt.getSmoothedMicros() : confirmationMicros;
+    return new PeerLiveness(silenceMicros / 1_000, roundTripMicros / 1_000);
   }
 
   long getId() {
@@ -193,6 +194,7 @@ final class Session implements PathFinder.Listener {
       }
       if (!confirmed) {
         confirmed = true;
+        confirmationMicros = context.getNowMicros() - startMicros;
         codec.omitResponse();
         streams.markConfirmed();
       }
