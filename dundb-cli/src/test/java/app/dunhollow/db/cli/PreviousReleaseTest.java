@@ -136,6 +136,28 @@ class PreviousReleaseTest {
     assertConvergence(List.of(member, joinAndWrite(newBuild, member)));
   }
 
+  @Test
+  void oldHostIsNamedAndAHostWithOrdersCanBeRolledBack() {
+    startServers(List.of(oldBuild, newBuild, newBuild));
+    Node founder = foundGroup(oldBuild);
+    awaitStatus(founder, status -> status.path("replicated").asBoolean());
+    String directory = cluster.getDirectory().resolve("fleet").toString();
+
+    CommandResult.runCommand("fleet", "group", "block", "--dir", directory, "--", groupId)
+        .assertFailure(ExitCode.RETRYABLE, "host-0 runs an older release");
+
+    restartWith(hosts.get(0), newBuild);
+    awaitStatus(
+        founder, status -> status.at("/last_error/code").asText().equals("BLOCKED_BY_OPERATOR"));
+
+    hosts.forEach(host -> restartWith(host, oldBuild));
+    assertConvergence(List.of(founder, joinAndWrite(oldBuild, founder)));
+
+    hosts.forEach(host -> restartWith(host, newBuild));
+    awaitStatus(
+        founder, status -> status.at("/last_error/code").asText().equals("BLOCKED_BY_OPERATOR"));
+  }
+
   private void startServers(List<Build> hostBuilds) {
     if (hostBuilds.isEmpty()) {
       cluster.setBuild("relay", oldBuild, List.of());

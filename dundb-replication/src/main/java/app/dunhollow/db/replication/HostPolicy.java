@@ -72,6 +72,14 @@ public interface HostPolicy {
   /** Returns how many bytes of log the group may store. */
   long getQuotaBytes(Founding founding);
 
+  /** Returns the quota by which the operator has overridden every authorization, or 0. */
+  default long getOrderedQuotaBytes(GroupId groupId) {
+    return 0;
+  }
+
+  /** Reports that a session has begun to refuse the commits of a group for lack of space. */
+  default void recordQuotaRefusal(GroupId groupId, boolean diskFull, String reason) {}
+
   /** Returns the present epoch. The first call after a pause already returns a new one. */
   HostEpoch getEpoch();
 

@@ -5,6 +5,9 @@ import app.dunhollow.db.replication.membership.AdmissionDecision;
 
 /** Why a join was rejected, or why the latest sync attempt failed. */
 public record ReplicaError(String code, String message) {
+  /** The code with which a host refuses a group that its operator has deleted. */
+  public static final String DELETED_BY_OPERATOR_CODE = "DELETED_BY_OPERATOR";
+
   /** The error of a replica whose group an admin has deleted. */
   public static final ReplicaError GROUP_DELETED =
       new ReplicaError(

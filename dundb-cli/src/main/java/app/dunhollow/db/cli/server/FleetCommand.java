@@ -5,7 +5,7 @@ import picocli.CommandLine.Command;
 /** {@code dundb fleet}: the parent of the operator's commands. */
 @Command(
     name = "fleet",
-    description = "Manage the keys and the host list of a fleet.",
+    description = "Manage the keys, the hosts and the groups of a fleet.",
     subcommands = {
       FleetInitCommand.class,
       FleetSubcommand.Add.class,
@@ -14,5 +14,6 @@ import picocli.CommandLine.Command;
       FleetSubcommand.SetZones.class,
       FleetSubcommand.Status.class,
       FleetAuthorizeCommand.class,
+      FleetGroupCommand.class,
     })
 public final class FleetCommand {}

@@ -114,6 +114,9 @@ public final class FleetCall implements StreamListener {
   }
 
   private static List<ByteString> listGroupIds(FleetRequest request) {
+    if (request.hasGroups()) {
+      return request.getGroups().getGroupIdsList();
+    }
     return switch (request.getKindCase()) {
       case TAILS ->
           request.getTails().getGroupsList().stream().map(GroupSummary::getGroupId).toList();

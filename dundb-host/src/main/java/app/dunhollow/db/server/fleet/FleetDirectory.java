@@ -4,11 +4,15 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.transport.SocketTransport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -20,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The operator's directory of {@link FleetFiles}. */
 public record FleetDirectory(Path path) {
@@ -39,6 +45,17 @@ public record FleetDirectory(Path path) {
 
   public Path getHostKeyFile(String stableId) {
     return path.resolve(stableId + ".key");
+  }
+
+  /** Runs {@code action} with the operator's key on a network that is open until it returns. */
+  <T> T callAsOperator(@Nullable String proxyUri, Function<Machine, T> action) {
+    Identity operator = FleetFiles.readKey(getOperatorKeyFile());
+    SocketTransport.Builder builder = SocketTransport.builder(operator);
+    try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1);
+        SocketTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
+      return action.apply(
+          new Machine(operator, Environment.forProduction(scheduler), transport.getNetwork()));
+    }
   }
 
   /** Returns the present hosts, followed by the former ones, latest first. */

@@ -1,8 +1,5 @@
 package app.dunhollow.db.server.fleet;
 
-import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.core.runtime.Environment;
-import app.dunhollow.db.core.runtime.ThreadPoolScheduler;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
@@ -10,7 +7,6 @@ import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
-import app.dunhollow.db.transport.SocketTransport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,18 +29,11 @@ public record FleetStatus(HostList hostList, List<Entry> entries, List<FleetHost
 
   /** Sends the list of {@code directory} to every present and former host, and awaits them all. */
   public static FleetStatus publishAndQuery(FleetDirectory directory, @Nullable String proxyUri) {
-    Identity operator = FleetFiles.readKey(directory.getOperatorKeyFile());
     HostList list = FleetFiles.readHostList(directory.getHostListFile());
-    SocketTransport.Builder builder = SocketTransport.builder(operator);
-    try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1);
-        SocketTransport transport = (proxyUri == null ? builder : builder.proxy(proxyUri)).open()) {
-      Environment environment = Environment.forProduction(scheduler);
-
-      Machine machine = new Machine(operator, environment, transport.getNetwork());
-      return queryHosts(machine, list, directory.listKnownHosts())
-          .join()
-          .reviewFormerHosts(directory);
-    }
+    return directory
+        .callAsOperator(
+            proxyUri, machine -> queryHosts(machine, list, directory.listKnownHosts()).join())
+        .reviewFormerHosts(directory);
   }
 
   /** Records the former sole hosts that are drained, and adds those that are missing. */

@@ -8,11 +8,13 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.server.fleet.FleetCall;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.server.proto.HostStatus;
+import app.dunhollow.db.server.proto.OrderPage;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
@@ -75,6 +77,10 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
           stream.close();
         };
     HostList list = context.policy().getHostList();
+    if (request.getOrderCallCase() != FleetRequest.OrderCallCase.ORDERCALL_NOT_SET) {
+      serveOrderCall(caller, request, response, sendResponse);
+      return;
+    }
     // The repair queue would discard the summaries of a caller that still counts as unreachable.
     boolean permitted =
         list.containsHost(caller)
@@ -141,6 +147,35 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     }
   }
 
+  private void serveOrderCall(
+      MachineId caller,
+      FleetRequest request,
+      FleetResponse.Builder response,
+      Consumer<Boolean> sendResponse) {
+    boolean supported = context.policy().getOwnFeatures().contains(Feature.GROUP_ORDERS);
+    if (supported
+        && request.hasGroups()
+        && caller.equals(context.policy().getHostList().getOperator())) {
+      var unused =
+          new GroupRequestServer(context, maintenance.orders)
+              .serveRequest(request.getGroups())
+              .thenAccept(
+                  reply -> {
+                    response.setGroups(reply);
+                    sendResponse.accept(true);
+                  });
+      return;
+    }
+    OrderPage page =
+        supported && request.hasOrderPull()
+            ? maintenance.orders.answerPull(caller, request.getOrderPull())
+            : null;
+    if (page != null) {
+      response.setOrderPage(page);
+    }
+    sendResponse.accept(page != null);
+  }
+
   /** Returns false if {@code caller} should ask again. */
   private CompletableFuture<Boolean> syncGroupTo(MachineId caller, GroupId groupId) {
     if (context.storage().findDigest(groupId) == null) {
@@ -161,6 +196,7 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
     FleetResponse.Builder response =
         FleetResponse.newBuilder()
             .setListVersion(list.getVersion())
+            .setOrdersDigest(maintenance.orders.getStore().getDigest())
             .setWallMillis(context.clock().getWallMillis());
     boolean conflicting =
         request.getListVersion() == list.getVersion()

@@ -41,6 +41,8 @@ final class FleetPeers {
     void onPeerLost();
 
     void onHostListChanged();
+
+    void onPollAnswered(MachineId peer, FleetResponse response);
   }
 
   private final Machine machine;
@@ -239,6 +241,7 @@ final class FleetPeers {
       policy.getFleetClock().recordTime(peer, response.getWallMillis());
     }
     policy.recordFeatures(peer, new FeatureSet(response.getStatus().getFeatures()));
+    requireNonNull(listener).onPollAnswered(peer, response);
     FleetResponse last = lastResponses.put(peer, response);
     pollPeer(peer);
     if (last == null

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.watch.WatchServer;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +64,8 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
 
   private final AtomicInteger backgroundRepairCount = new AtomicInteger();
   private final FeatureSet ownFeatures;
+  private final OrderTable orders = new OrderTable();
+  private final QuotaRefusals quotaRefusals;
   private volatile @Nullable WatchServer watchServer;
   private volatile BiConsumer<GroupId, MachineId> entryListener = (groupId, peer) -> {};
 
@@ -74,6 +77,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     this.hostList = hostList;
     this.environment = environment;
     epoch = new HostEpoch(environment.random().nextLong());
+    quotaRefusals = new QuotaRefusals(environment.clock());
     fleetClock = new FleetClock(environment.clock());
     pauseDetector = new PauseDetector(environment, this::beginEpoch);
   }
@@ -197,6 +201,23 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     hostFeatures.put(host, features);
   }
 
+  OrderTable getOrders() {
+    return orders;
+  }
+
+  QuotaRefusals getQuotaRefusals() {
+    return quotaRefusals;
+  }
+
+  /** Returns why the operator's orders deny {@code peer} the group, or null. */
+  @Nullable Refusal findRefusal(GroupId groupId, MachineId peer) {
+    Refusal refusal = orders.findRefusal(groupId);
+    // Hosts keep a blocked group replicated.
+    return refusal != null && (orders.isDeleted(groupId) || !orders.isFormerHost(peer))
+        ? refusal
+        : null;
+  }
+
   FleetClock getFleetClock() {
     return fleetClock;
   }
@@ -252,7 +273,9 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   @Override
   public boolean acceptsGroup(Founding founding) {
     GroupHosting hosting = founding.getHosting();
-    return hosting != null && hosting.isAuthorizedBy(hostList.getOperator());
+    return hosting != null
+        && hosting.isAuthorizedBy(hostList.getOperator())
+        && !orders.isDeleted(founding.getGroupId());
   }
 
   @Override
@@ -269,6 +292,16 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   public long getQuotaBytes(Founding founding) {
     GroupHosting hosting = founding.getHosting();
     return hosting == null ? 0 : hosting.getQuotaBytes();
+  }
+
+  @Override
+  public long getOrderedQuotaBytes(GroupId groupId) {
+    return orders.getSettings(groupId).orderedQuotaBytes();
+  }
+
+  @Override
+  public void recordQuotaRefusal(GroupId groupId, boolean diskFull, String reason) {
+    quotaRefusals.recordRefusal(groupId, diskFull, reason);
   }
 
   @Override

@@ -124,6 +124,7 @@ final class GroupCopier {
       }
     }
     context.storage().importGroups(records);
+    context.groups().getUsage().addImports(records.keySet());
     return records.values().stream()
         .flatMap(group -> group.values().stream())
         .mapToLong(ByteString::size)

@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.OrdinaryAdmissions;
 import app.dunhollow.db.replication.proto.HeadRecord;
+import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.replication.state.EntryValidator;
 import app.dunhollow.db.replication.state.SnapshotRequirement;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -64,6 +65,12 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   boolean isMember(MachineId device) {
     return isWriter(device)
         || Collections.binarySearch(record.getReadersList(), device.bytes(), Bytes.ORDER) >= 0;
+  }
+
+  QuotaUsage measureUsage() {
+    return new QuotaUsage(
+        record.getUsedBytesOffset() + log.getCommitBytes() + log.getControlBytes(),
+        record.getAuthorizedQuotaBytes());
   }
 
   long getRemainingQuotaBytes() {

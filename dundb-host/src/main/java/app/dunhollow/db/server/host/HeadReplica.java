@@ -20,6 +20,7 @@ import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.topology.HostTopology;
@@ -110,6 +111,11 @@ final class HeadReplica {
   /** Returns null unless the log is loaded. Includes the entries that are about to be committed. */
   @Nullable ByteString findDigest() {
     return head == null ? null : head.computeDigest();
+  }
+
+  /** Returns null unless the log is loaded. */
+  @Nullable QuotaUsage findUsage() {
+    return head == null ? null : head.measureUsage();
   }
 
   /**
@@ -486,7 +492,11 @@ final class HeadReplica {
       setHead(loaded);
     }
     // On a full disk, the engine refuses commits and still stores a deletion.
-    return hasPresentOwners() && groupStore.getFreeBytes() > 0 ? loaded : null;
+    return hasPresentOwners()
+            && groupStore.getFreeBytes() > 0
+            && loaded.record().getOrderedQuotaBytes() == policy.getOrderedQuotaBytes(groupId)
+        ? loaded
+        : null;
   }
 
   private boolean hasPresentOwners() {

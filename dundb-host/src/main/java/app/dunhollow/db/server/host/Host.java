@@ -94,6 +94,11 @@ public final class Host implements MeterBinder, AutoCloseable {
                   transport::countUnsentBytes,
                   Runtime.getRuntime().availableProcessors()),
               listFiles::saveList);
+      service.startUsageScans();
+      HostList lastListed = listFiles.readLastListed();
+      if (lastListed != null) {
+        service.setLastListed(lastListed);
+      }
       network.setHandshakeAdmission(service.getHandshakeAdmission());
       resources.addResource(() -> service.closeReplicas().join());
       resources.addResource(network);
@@ -142,6 +147,12 @@ public final class Host implements MeterBinder, AutoCloseable {
     Gauge.builder("dundb.disk.intact.since.seconds", () -> lossMillis / 1_000.0)
         .description(
             "Unix time at which the data directory was last found empty, restored or damaged")
+        .register(registry);
+    Gauge.builder("dundb.disk.available.bytes", storage.getHostStore()::getFreeBytes)
+        .description("Free space beyond the reserve; at 0 the host refuses commits")
+        .register(registry);
+    Gauge.builder("dundb.disk.used.bytes", storage::countFileBytes)
+        .description("Size of RocksDB's files")
         .register(registry);
     Gauge.builder("dundb.connections", transport.getNetwork()::countSessions)
         .description("Open sessions")

@@ -47,9 +47,9 @@ record HostListFiles(Path directory, MachineId self) {
       return requested;
     }
     FleetHost entry = newest.findHost(self);
-    Path lastListed = directory.resolve(LAST_LISTED_FILE);
-    if (entry == null && Files.exists(lastListed)) {
-      entry = FleetFiles.readHostList(lastListed).findHost(self);
+    HostList lastListed = entry == null ? readLastListed() : null;
+    if (lastListed != null) {
+      entry = lastListed.findHost(self);
     }
     if (entry == null) {
       throw new InvalidRequestException(
@@ -61,6 +61,12 @@ record HostListFiles(Path directory, MachineId self) {
               + (mayBeDrained ? "; for a drained host, pass --listen" : ""));
     }
     return requested != null ? requested : entry.endpoint().addresses().get(0);
+  }
+
+  /** Returns the newest stored list that names this host, or null. */
+  @Nullable HostList readLastListed() {
+    Path file = directory.resolve(LAST_LISTED_FILE);
+    return Files.exists(file) ? FleetFiles.readHostList(file) : null;
   }
 
   void saveList(HostList list) {

@@ -77,7 +77,8 @@ public final class HostService implements MeterBinder {
             machine,
             policy,
             storage::getStore,
-            new GroupCommitter(storage, writer, machine.environment().clock()));
+            new GroupCommitter(storage, writer, machine.environment().clock()),
+            new UsageIndex(machine, policy, storage));
     admission = new AdmissionController(machine.environment(), signals, policy);
     requests =
         new DeviceRequests(
@@ -104,6 +105,7 @@ public final class HostService implements MeterBinder {
             groupId ->
                 policy.getHostList().selectHostIds(groupId).contains(self)
                         && policy.hasCaughtUp(groupId, self)
+                        && policy.getOrders().findRefusal(groupId) == null
                     ? storage.findDigest(groupId)
                     : null,
             startupGate::awaitsComparison);
@@ -137,6 +139,16 @@ public final class HostService implements MeterBinder {
   /** See {@link PushService#setReceiver}. */
   public void setPushReceiver(PushReceiver receiver) {
     push.setReceiver(receiver);
+  }
+
+  /** Starts the background work that keeps the usage of groups on disk, and totals it. */
+  void startUsageScans() {
+    maintenance.usageScanner.startTasks();
+  }
+
+  /** Lets a drained host prove by {@code list} that it may fetch orders and hand groups over. */
+  void setLastListed(HostList list) {
+    maintenance.context.executor().execute(() -> maintenance.orders.recordHostList(list));
   }
 
   public void setHeadObserver(HeadObserver observer) {

@@ -69,6 +69,18 @@ public interface HostStorage extends StorageEngine {
   /** Durably deletes every key of {@code groupId}. Its earlier stores must not be used again. */
   void eraseGroup(GroupId groupId);
 
+  /** Like {@link #eraseGroup}, and soon removes the erased bytes from the files too. */
+  default void purgeGroup(GroupId groupId) {
+    eraseGroup(groupId);
+  }
+
+  /**
+   * Returns the store of the records that belong to no group, or outlive it. It is thread-safe. The
+   * first byte of a key is {@code O} for the {@link OrderStore}, and {@code U} for the {@link
+   * UsageIndex}.
+   */
+  GroupStore getHostStore();
+
   /**
    * Stores the records of new groups, each group atomically. None may be used until {@link
    * #flushImports} has returned.

@@ -21,10 +21,12 @@ import app.dunhollow.db.replication.engine.GroupHandover;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -59,6 +61,7 @@ final class HostedGroup implements ReplicaListener {
   private final MachineId self;
   private final Clock clock;
   private final GroupId groupId;
+  private final HostPolicy policy;
   private final HostedStore store;
   private final GroupForwarder forwarder;
   private final Replica replica;
@@ -91,6 +94,7 @@ final class HostedGroup implements ReplicaListener {
     this.self = machine.identity().getId();
     this.clock = machine.environment().clock();
     this.groupId = groupId;
+    this.policy = policy;
     lastSaveMillis = clock.getMonotonicMillis();
     this.store =
         new HostedStore(
@@ -192,6 +196,23 @@ final class HostedGroup implements ReplicaListener {
     tryExecute(() -> dispatchEvent(head::canContinue, replica::refreshHostPolicy));
   }
 
+  /** Ends the streams of all peers that match {@code filter}. Any thread. */
+  void closeStreams(Predicate<MachineId> filter) {
+    tryExecute(
+        () -> {
+          List<GroupStream> streams =
+              engineStreams == null
+                  ? head.getSessions().stream().map(HeadSession::getStream).toList()
+                  : List.copyOf(engineStreams.values());
+          for (GroupStream stream : streams) {
+            if (filter.test(stream.getStream().getPeer())) {
+              stream.getStream().close();
+              stream.onClose("The operator has changed the group's settings");
+            }
+          }
+        });
+  }
+
   void handleMessage(HeadSession session, ByteString message, Runnable passToEngine) {
     dispatchEvent(
         () -> {
@@ -243,12 +264,14 @@ final class HostedGroup implements ReplicaListener {
 
   @Override
   public void onPassFinished() {
+    reportUsage();
     store.discardPrefetches();
     scheduleTimer(QUIET_MILLIS);
   }
 
   @Override
   public void onIdle() {
+    reportUsage();
     store.discardPrefetches();
     if (stored && used) {
       scheduleTimer(QUIET_MILLIS);
@@ -321,7 +344,20 @@ final class HostedGroup implements ReplicaListener {
     return engineStreams == null ? head.findDigest() : computeDigest();
   }
 
+  /** Call after a commit. */
+  private void reportUsage() {
+    ByteString digest = store.takeChangedDigest();
+    if (digest != null) {
+      boolean fromHead = engineStreams == null;
+      QuotaUsage usage = fromHead ? head.findUsage() : replica.findUsage(policy);
+      if (usage != null) {
+        owner.getUsage().recordCommit(groupId, digest, usage, fromHead);
+      }
+    }
+  }
+
   private boolean finishHeadPass() {
+    reportUsage();
     boolean served = head.finishPass(owner.getHeadObserver());
     long dueMillis = head.getNextPassMillis();
     if (dueMillis < scheduledPassMillis) {

@@ -11,6 +11,8 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.proto.Refusal;
+import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
@@ -63,6 +65,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   private final Function<GroupId, GroupStore> getStore;
   private final GroupCommitter committer;
   private final ReplicationSender sender;
+  private final UsageIndex usage;
   private final LongAdder engineStartCount = new LongAdder();
   private final Map<GroupId, HostedGroup> groups = new ConcurrentHashMap<>();
 
@@ -76,7 +79,9 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
       Machine machine,
       FleetPolicy policy,
       Function<GroupId, GroupStore> getStore,
-      GroupCommitter committer) {
+      GroupCommitter committer,
+      UsageIndex usage) {
+    this.usage = usage;
     this.committer = committer;
     sender = new ReplicationSender(machine, policy);
     this.machine = machine;
@@ -87,20 +92,41 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
   @Override
   public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
     OpeningMessage opening = OpeningMessage.parse(openingMessage);
-    for (int lookupCount = 0; lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
-      StreamListener listener = getGroupForPeer(opening.groupId()).tryAccept(stream, opening);
+    GroupId groupId = opening.groupId();
+    Refusal refusal = policy.findRefusal(groupId, stream.getPeer());
+    for (int lookupCount = 0; refusal == null && lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
+      StreamListener listener = getGroupForPeer(groupId).tryAccept(stream, opening);
       if (listener != null) {
+        if (policy.findRefusal(groupId, stream.getPeer()) != null) {
+          // The order has arrived meanwhile, and may have missed this stream.
+          closeDeviceStreams(groupId);
+        }
         return listener;
       }
+    }
+    if (refusal != null) {
+      stream.sendMessage(SyncMessage.newBuilder().setRefusal(refusal).build().toByteString());
     }
     stream.close();
     return Channel.createIgnoringListener();
   }
 
+  void closeDeviceStreams(GroupId groupId) {
+    HostedGroup group = groups.get(groupId);
+    if (group != null) {
+      group.closeStreams(peer -> !policy.getOrders().isFormerHost(peer));
+    }
+  }
+
+  UsageIndex getUsage() {
+    return usage;
+  }
+
   /** Passes to {@code callback}, on any thread, whether the prefix of {@code append} is on disk. */
   void appendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
     GroupId groupId = new GroupId(append.getGroupId());
-    if (policy.isAwaitingRepair(groupId) && !groups.containsKey(groupId)) {
+    if ((policy.isAwaitingRepair(groupId) && !groups.containsKey(groupId))
+        || policy.getOrders().isDeleted(groupId)) {
       // The engine would load only to find the same gap.
       callback.accept(false);
     } else {

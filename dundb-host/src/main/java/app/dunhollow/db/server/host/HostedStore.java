@@ -40,6 +40,7 @@ final class HostedStore implements GroupStore {
 
   private final List<Prefetch> prefetches = new ArrayList<>(0);
   private boolean urgent;
+  private boolean changed;
 
   /**
    * @param findDigest returns the digest after the next commit, or null if that changes no entry
@@ -85,6 +86,16 @@ final class HostedStore implements GroupStore {
   /** Sets whether the following commits are urgent for the {@link GroupCommitter}. */
   void setUrgent(boolean newUrgent) {
     urgent = newUrgent;
+  }
+
+  /**
+   * Returns the stored digest if more than expendable records have changed since the previous call;
+   * else null.
+   */
+  @Nullable ByteString takeChangedDigest() {
+    boolean wasChanged = changed;
+    changed = false;
+    return wasChanged && !storedDigest.isEmpty() ? storedDigest : null;
   }
 
   void discardPrefetches() {
@@ -185,6 +196,7 @@ final class HostedStore implements GroupStore {
   private SortedMap<ByteString, ByteString> prepareChanges(
       SortedMap<ByteString, ByteString> changes) {
     ByteString digest = findDigest.get();
+    changed |= needsSync(changes);
     discardPrefetches();
     SortedMap<ByteString, ByteString> allChanges = new TreeMap<>(changes);
     if (digest != null && !digest.equals(storedDigest)) {

@@ -3,6 +3,7 @@ package app.dunhollow.db.server.host;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.server.proto.FleetResponse;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,6 +19,8 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   final SummaryPublisher publisher;
   final SummaryReceiver receiver;
   final Scrubber scrubber;
+  final OrderExchange orders;
+  final UsageScanner usageScanner;
   private final PolicyRefresher refresher;
   private final MissedAppends missedAppends;
   private final CheckpointReviews reviews;
@@ -31,14 +34,20 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     receiver = new SummaryReceiver(context, index, repairQueue);
     reviews = new CheckpointReviews(context);
     scrubber = new Scrubber(machine, context, index, repairQueue, reviews);
+    orders = new OrderExchange(context);
+    usageScanner = new UsageScanner(context);
     refresher = new PolicyRefresher(context);
     missedAppends = new MissedAppends(context, publisher);
   }
 
-  /** {@code digestListener} learns of the same changes as the index. */
+  /** {@code digestListener} learns of the same changes as the index, and of each order. */
   void startTasks(Consumer<GroupId> digestListener) {
     context.groups().setListener(this);
-    context.storage().setDigestListener(digestListener.andThen(index::markChanged));
+    context
+        .storage()
+        .setDigestListener(
+            digestListener.andThen(index::markChanged).andThen(orders::eraseIfDeleted));
+    orders.startTasks(digestListener);
     context.executor().execute(() -> context.peers().startPolls(this));
     context.executor().execute(index::startLoad);
     context.executor().execute(publisher::scanPeriodically);
@@ -74,7 +83,13 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   }
 
   @Override
+  public void onPollAnswered(MachineId peer, FleetResponse response) {
+    orders.handlePoll(peer, response);
+  }
+
+  @Override
   public void onHostListChanged() {
+    orders.recordHostList(context.policy().getHostList());
     expectComparisons(context.peers().listReachablePeers());
     refresher.refreshGradually();
     index.startLoad();

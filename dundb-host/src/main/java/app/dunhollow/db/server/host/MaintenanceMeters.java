@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.server.proto.GroupAccess;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -11,6 +12,22 @@ record MaintenanceMeters(Maintenance maintenance) implements MeterBinder {
   public void bindTo(MeterRegistry registry) {
     MaintenanceContext context = maintenance.context;
     addGauge(registry, "stored.groups", "Groups on disk", context.storage()::getGroupCount);
+    addGauge(
+        registry,
+        "stored.bytes",
+        "Bytes of the stored groups that count against their quotas",
+        () -> maintenance.usageScanner.getTotals().storedBytes());
+    addGauge(
+        registry,
+        "groups.near.quota",
+        "Stored groups that have used 90% of their quota",
+        () -> maintenance.usageScanner.getTotals().nearQuotaGroupCount());
+    addGauge(
+        registry,
+        "groups.blocked",
+        "Groups of the fleet that the operator has blocked",
+        () -> context.policy().getOrders().listGroups(GroupAccess.GROUP_ACCESS_BLOCKED).size());
+    context.policy().getQuotaRefusals().bindTo(registry);
     addGauge(registry, "loaded.groups", "Groups in memory", context.groups()::getLoadedGroupCount);
     addGauge(
         registry,

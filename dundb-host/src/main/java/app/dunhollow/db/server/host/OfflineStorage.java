@@ -56,6 +56,7 @@ public final class OfflineStorage implements AutoCloseable {
             records.put(groupId, GroupCopies.buildRecords(machine, policy, self, groupId, copy)));
     storage.setImporting(true);
     storage.importGroups(records);
+    new UsageIndex(machine, policy, storage).addImports(records.keySet());
   }
 
   public void flushImports() {

@@ -161,6 +161,7 @@ final class RepairQueue {
     // A source that becomes reachable again sends all of its summaries again.
     return !sourceDigest.equals(findDigest(task))
         && context.peers().isReachable(source)
+        && !context.policy().getOrders().isDeleted(task.groupId())
         && listOwners(task).containsAll(List.of(context.self(), source));
   }
 

@@ -9,10 +9,12 @@ import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.proto.GroupSummary;
 import app.dunhollow.db.transport.socket.DescriptorBudget;
 import com.google.protobuf.ByteString;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +53,13 @@ import org.rocksdb.WriteOptions;
  * <pre>
  * 0x00, group id       -> digest; lists the groups without reading their data
  * 0x01, group id, key  -> value
+ * 0x02, key            -> value of {@link #getHostStore}; commit 42a1f311 ignores it
  * </pre>
  */
 public final class RocksDbEngine implements HostStorage {
   private static final ByteString GROUP_PREFIX = ByteString.copyFrom(new byte[] {0});
   private static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
+  private static final ByteString HOST_PREFIX = ByteString.copyFrom(new byte[] {2});
   private static final ByteString SMALLEST_BYTE = ByteString.copyFrom(new byte[] {0});
   private static final long BLOCK_CACHE_BYTES = 256L * 1024 * 1024;
   private static final int BLOOM_BITS_PER_KEY = 10;
@@ -172,6 +176,24 @@ public final class RocksDbEngine implements HostStorage {
     } finally {
       digestListener.accept(groupId);
     }
+  }
+
+  @Override
+  public void purgeGroup(GroupId groupId) {
+    fileEraser.recordErasure();
+    eraseGroup(groupId);
+    fileEraser.recordErasure();
+  }
+
+  @Override
+  public GroupStore getHostStore() {
+    return new Store(null, HOST_PREFIX);
+  }
+
+  /** Includes the write-ahead log. */
+  long countFileBytes() {
+    File[] files = directory.toFile().listFiles();
+    return files == null ? 0 : Arrays.stream(files).mapToLong(File::length).sum();
   }
 
   @Override
@@ -412,15 +434,22 @@ public final class RocksDbEngine implements HostStorage {
   }
 
   private final class Store implements GroupStore {
-    private final GroupId groupId;
+    /** Null for the host's own records. */
+    private final @Nullable GroupId groupId;
+
     private final byte[] groupKey;
     private final ByteString prefix;
     private boolean listed;
 
     Store(GroupId groupId) {
+      this(groupId, DATA_PREFIX.concat(groupId.bytes()));
+    }
+
+    Store(@Nullable GroupId groupId, ByteString prefix) {
       this.groupId = groupId;
-      groupKey = GROUP_PREFIX.concat(groupId.bytes()).toByteArray();
-      prefix = DATA_PREFIX.concat(groupId.bytes());
+      this.prefix = prefix;
+      groupKey = (groupId == null ? prefix : GROUP_PREFIX.concat(groupId.bytes())).toByteArray();
+      listed = groupId == null;
     }
 
     @Override
@@ -468,7 +497,7 @@ public final class RocksDbEngine implements HostStorage {
     }
 
     private void reportDigestChange(SortedMap<ByteString, ByteString> changes) {
-      if (changes.containsKey(DIGEST_KEY)) {
+      if (groupId != null && changes.containsKey(DIGEST_KEY)) {
         digestListener.accept(groupId);
       }
     }

@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,23 +97,5 @@ final class StoredGroupCheck {
       upgradedDigest = digest;
     }
     return storedDigest.equals(digest) || needsDigestUpgrade();
-  }
-
-  private record ReadOnlyStore(GroupStore store) implements GroupStore {
-    @Override
-    public @Nullable ByteString get(ByteString key) {
-      return store.get(key);
-    }
-
-    @Override
-    public void scan(
-        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
-      store.scan(startKey, endKey, visitor);
-    }
-
-    @Override
-    public void commit(SortedMap<ByteString, ByteString> changes) {
-      throw new UnsupportedOperationException("The check must not write");
-    }
   }
 }

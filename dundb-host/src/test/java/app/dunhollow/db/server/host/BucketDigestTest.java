@@ -70,7 +70,12 @@ class BucketDigestTest {
                 fleet.scheduler,
                 policy,
                 host.storage,
-                new HostedGroups(host.machine, policy, host.storage::getStore, committer),
+                new HostedGroups(
+                    host.machine,
+                    policy,
+                    host.storage::getStore,
+                    committer,
+                    new UsageIndex(host.machine, policy, host.storage)),
                 new FleetPeers(host.machine, policy, executor, list -> {}),
                 executor,
                 () -> false));

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 /** A host's disk on the heap. */
 final class MemoryHostStorage implements HostStorage {
   private final NavigableMap<ByteString, GroupStore> stores = new TreeMap<>(Bytes.ORDER);
+  private final GroupStore hostStore = new MemoryGroupStore();
   private Consumer<GroupId> digestListener = groupId -> {};
 
   /** The number of summaries that were listed. */
@@ -42,6 +43,11 @@ final class MemoryHostStorage implements HostStorage {
   @Override
   public GroupStore getStore(GroupId groupId) {
     return stores.computeIfAbsent(groupId.bytes(), id -> new FillableStore(groupId));
+  }
+
+  @Override
+  public GroupStore getHostStore() {
+    return hostStore;
   }
 
   @Override

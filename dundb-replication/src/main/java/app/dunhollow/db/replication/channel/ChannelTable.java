@@ -150,6 +150,9 @@ public final class ChannelTable {
 
   void recordRefusal(MachineId peer, Refusal reason) {
     lastError.set(new ReplicaError(reason.getCode(), reason.getMessage()));
+    if (reason.getCode().equals(ReplicaError.DELETED_BY_OPERATOR_CODE)) {
+      state.getOperatorDeletions().addHost(peer);
+    }
     backoff.postponeDial(peer, Math.min(reason.getRetryAfterMillis(), MAX_RETRY_MILLIS));
   }
 }

@@ -14,6 +14,7 @@ import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.proto.HeadInvitation;
 import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.quota.HostQuota;
+import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.InviterCommits;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -46,8 +47,16 @@ public final class HeadBuilder {
       return null;
     }
     Membership membership = state.getMembership();
+    QuotaUsage usage = new HostQuota(state, policy).measureUsage();
     HeadRecord.Builder head =
         HeadRecord.newBuilder()
+            // Read before max_log_bytes, so that an order between the two invalidates the record.
+            .setOrderedQuotaBytes(policy.getOrderedQuotaBytes(state.getGroupId()))
+            .setAuthorizedQuotaBytes(usage.authorizedQuotaBytes())
+            .setUsedBytesOffset(
+                usage.usedBytes()
+                    - state.getLog().getCommitBytes()
+                    - state.getLog().getControlBytes())
             .setLogEnd(state.getLog().getEnd())
             .setControlBytes(state.getLog().getControlBytes())
             .setSnapshotWeight(state.getSnapshots().getCurrentWeight())

@@ -32,6 +32,8 @@ import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.Retention;
 import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.DormantRecord;
+import app.dunhollow.db.replication.quota.HostQuota;
+import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.HeldTips;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -221,6 +223,13 @@ public final class Replica {
   /** Returns the weight of the snapshot that serves joins, or 0 if there is none. */
   public long getSnapshotWeight() {
     return loop.getEngine().getState().getSnapshots().getCurrentWeight();
+  }
+
+  /** On a host: returns what the group stores, or null unless it is loaded. */
+  public @Nullable QuotaUsage findUsage(HostPolicy policy) {
+    return loop.isLoaded()
+        ? new HostQuota(loop.getEngine().getState(), policy).measureUsage()
+        : null;
   }
 
   /** Stores a new group: its founding record, its first commit and that commit's rows, at once. */

@@ -14,6 +14,9 @@ public enum Feature {
   /** The machine reads {@code Batch.packed} and {@code Batch.uses_slots}. */
   PACKED_ENTRIES(2),
 
+  /** The host reports the usage of its groups, and obeys the operator's orders for them. */
+  GROUP_ORDERS(8),
+
   /**
    * The machine offers and requests ranges of the log, exchanges lists of neighbors, and as a
    * joiner waits for its turn on a congested link.

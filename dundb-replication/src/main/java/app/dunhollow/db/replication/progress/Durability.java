@@ -289,6 +289,7 @@ public final class Durability {
         && state.getDetachedItems().countOwnCommits() == 0
         && getUnreplicatedEnd() == 0
         && !areHostsAwaitingSnapshot()
+        && !state.getOperatorDeletions().includesPresentHost(state)
         && !hasUnreadableCommit()
         && !isKeyGrantOwed();
   }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.quota;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.feature.Feature;
@@ -212,6 +214,30 @@ public final class HostQuota {
   }
 
   public long getQuotaBytes(HostPolicy hostPolicy) {
+    long orderedBytes = hostPolicy.getOrderedQuotaBytes(state.getGroupId());
+    return orderedBytes > 0 ? orderedBytes : getAuthorizedBytes(hostPolicy);
+  }
+
+  /** Returns what the operator sees of this group. Only for a host. */
+  public QuotaUsage measureUsage() {
+    return new QuotaUsage(
+        countUsedBytes(), state.hasFounding() ? getAuthorizedBytes(requireNonNull(policy)) : 0);
+  }
+
+  /** Reports that {@code addedBytes} from {@code peer} were refused, unless they fit by now. */
+  public void reportExcess(MachineId peer, long addedBytes) {
+    RefusedInputException excess = findExcess(peer, addedBytes);
+    if (policy != null && excess != null) {
+      policy.recordQuotaRefusal(
+          state.getGroupId(), !hasDiskSpace(addedBytes), String.valueOf(excess.getMessage()));
+    }
+  }
+
+  private long countUsedBytes() {
+    return state.countLogBytes();
+  }
+
+  private long getAuthorizedBytes(HostPolicy hostPolicy) {
     GroupHosting hosting = findFleetChange(state.getMembership());
     if (hosting != null) {
       return hosting.getQuotaBytes();

@@ -219,6 +219,7 @@ public final class CommitFilter {
     if (!quotaExceeded) {
       quotaExceeded = true;
       refusedBytes = byteCount;
+      quota.reportExcess(channel.getPeer(), byteCount);
       reportOwed = true;
     }
   }

@@ -55,6 +55,7 @@ public final class ReplicaState {
   private final DeletionProgress deletion;
   private final RollbackDetector rollbacks;
   private final EntryLog log;
+  private final OperatorDeletions operatorDeletions = new OperatorDeletions();
   private final SnapshotStore snapshots;
   private final CommitParts parts;
   private final @Nullable LogApplier applier;
@@ -129,6 +130,10 @@ public final class ReplicaState {
   /** Returns the size of the entries and snapshots of the log. */
   public long countLogBytes() {
     return log.countStoredCommitBytes() + log.getControlBytes() + snapshots.countLogItemBytes();
+  }
+
+  public OperatorDeletions getOperatorDeletions() {
+    return operatorDeletions;
   }
 
   /** Returns the machine under the key that it has in this group. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.storage.GroupStore;
+import app.dunhollow.db.core.storage.MemoryGroupStore;
 import app.dunhollow.db.server.host.HostStorage;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
@@ -17,6 +18,7 @@ import java.util.function.Consumer;
  */
 final class SimulatedHostStorage implements HostStorage {
   private final SimulatedHost host;
+  private final GroupStore hostStore = new MemoryGroupStore();
   private Consumer<GroupId> digestListener = groupId -> {};
 
   SimulatedHostStorage(SimulatedHost host) {
@@ -32,6 +34,11 @@ final class SimulatedHostStorage implements HostStorage {
   public GroupStore getStore(GroupId groupId) {
     HostReplica replica = getReplica(groupId);
     return new FaultyStore(replica.getStore(), replica, () -> digestListener.accept(groupId));
+  }
+
+  @Override
+  public GroupStore getHostStore() {
+    return hostStore;
   }
 
   @Override
