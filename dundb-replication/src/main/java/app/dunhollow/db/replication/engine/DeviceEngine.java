@@ -172,6 +172,7 @@ final class DeviceEngine extends SyncEngine {
       }
       statusReporter.updateJoinBytes();
     }
+    redemption.saveAccountKeys();
     ownCommits.verifyNextItems(lastError.get());
     compaction.prepareCommit();
     overwrites.prepareCommit();

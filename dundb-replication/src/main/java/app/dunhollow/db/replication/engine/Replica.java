@@ -258,8 +258,9 @@ public final class Replica {
       recoverAdmin(invitation);
     } else if (member) {
       getDeviceEngine().redemption.redeemInvitation(invitation);
-    } else if (!gate.isJoiningWith(invitation)) {
-      getDeviceEngine().beginJoin(invitation);
+    } else if (!gate.isJoiningWith(invitation)
+        || (invitation.hasAccountKey() && gate.findAccountInvitation() == null)) {
+      getDeviceEngine().beginJoin(invitation.withProofFor(getId()));
     }
     flush();
   }
@@ -478,6 +479,11 @@ public final class Replica {
 
   public List<ConnectedPeer> listPeers() {
     return loop.isLoaded() ? loop.getEngine().listPeers() : List.of();
+  }
+
+  /** The caller must not change the result. */
+  public Gate getGate() {
+    return loop.getEngine().getState().getGate();
   }
 
   public KeyRing getKeyRing() {

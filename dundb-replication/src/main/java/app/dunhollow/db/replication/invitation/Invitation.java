@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.invitation;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
@@ -12,6 +14,9 @@ import app.dunhollow.db.replication.membership.AdmissionRequest;
 import app.dunhollow.db.replication.membership.JoinProofs;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.RecoveryEditor;
+import app.dunhollow.db.replication.membership.wire.JoinProof;
+import app.dunhollow.db.replication.membership.wire.JoinTicket;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,20 +25,35 @@ import java.util.List;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
-/** A bearer secret that admits devices to one group, and the donors to ask. Immutable. */
+/**
+ * A bearer secret that admits devices to one group, and the donors to ask. Immutable. One from
+ * {@link AccountInvitations} has a {@link JoinTicket}, which is stored in place of its secret.
+ */
 public final class Invitation {
   /** The length to which surplus addresses are dropped, so that a QR code stays easy to scan. */
   public static final int TARGET_TEXT_LENGTH = 512;
 
   static final int SECRET_LENGTH = 16;
+  static final ByteString NO_SECRET = Bytes.wrap(new byte[SECRET_LENGTH]);
 
   private final GroupId groupId;
   private final ByteString secret;
   private final List<Endpoint> donors;
   private final int fallbackCount;
   private final Identity key;
+  private final @Nullable JoinTicket ticket;
 
   Invitation(GroupId groupId, ByteString secret, List<Endpoint> donors, int fallbackCount) {
+    this(groupId, secret, donors, fallbackCount, null);
+  }
+
+  private Invitation(
+      GroupId groupId,
+      ByteString secret,
+      List<Endpoint> donors,
+      int fallbackCount,
+      @Nullable JoinTicket ticket) {
+    this.ticket = ticket;
     this.groupId = groupId;
     this.secret = secret;
     this.donors = List.copyOf(donors);
@@ -83,14 +103,51 @@ public final class Invitation {
     return new Identity(Hashes.computeHash("dundb/invitation-key", secret));
   }
 
-  /** Returns URL-safe text that contains the secret. */
+  /** Returns URL-safe text that contains the secret, or else the ticket. */
   public String encode() {
-    return InvitationCodec.encode(groupId, secret, donors, fallbackCount);
+    return ticket != null
+        ? AccountInvitations.encodeTicket(ticket)
+        : InvitationCodec.encode(groupId, secret, donors, fallbackCount);
   }
 
   /** Returns an invitation that names the same donors, and admits nobody. */
   public Invitation withoutSecret() {
-    return new Invitation(groupId, Bytes.wrap(new byte[SECRET_LENGTH]), donors, fallbackCount);
+    return new Invitation(groupId, NO_SECRET, donors, fallbackCount, ticket);
+  }
+
+  /** Returns whether this has an account's key, which {@link #encode} omits. */
+  public boolean hasAccountKey() {
+    return ticket != null && !secret.equals(NO_SECRET);
+  }
+
+  /** Returns false if {@link #createJoinProof} has only a stored proof to repeat. */
+  public boolean canSign() {
+    return ticket == null || hasAccountKey();
+  }
+
+  /** Returns the content keys that the account's key has opened, sealed to the device. */
+  public List<KeyShares> getSealedKeys() {
+    return ticket == null ? List.of() : ticket.getKeysList();
+  }
+
+  /** Returns a copy whose ticket admits {@code joiner} without the account's key. */
+  public Invitation withProofFor(MachineId joiner) {
+    return hasAccountKey() ? withTicket(signTicket(joiner, 0), this) : this;
+  }
+
+  /** Requires a ticket. */
+  public Invitation withSealedKeys(List<KeyShares> keys) {
+    return withTicket(
+        requireNonNull(ticket).toBuilder().clearKeys().addAllKeys(keys).build(), this);
+  }
+
+  public Invitation withSealedKeysOf(Invitation other) {
+    return ticket == null ? this : withSealedKeys(other.getSealedKeys());
+  }
+
+  /** Returns a copy with {@code newTicket}, and with the secret of {@code keySource}. */
+  Invitation withTicket(JoinTicket newTicket, Invitation keySource) {
+    return new Invitation(groupId, keySource.secret, donors, fallbackCount, newTicket);
   }
 
   public GroupId getGroupId() {
@@ -124,7 +181,27 @@ public final class Invitation {
 
   /** A {@code generation} above 0 is for a device that has used this recovery key before. */
   public ByteString createJoinProof(MachineId joiner, int generation) {
-    return JoinProofs.createProof(groupId, getInviter(), key, joiner, generation);
+    if (ticket == null) {
+      return JoinProofs.createProof(groupId, getInviter(), key, joiner, generation);
+    }
+    JoinTicket signed = signTicket(joiner, generation);
+    return JoinProof.newBuilder()
+        .setInvitationId(signed.getInvitationId())
+        .setSignature(signed.getSignature())
+        .setGeneration(signed.getGeneration())
+        .build()
+        .toByteString();
+  }
+
+  private JoinTicket signTicket(MachineId joiner, int generation) {
+    JoinTicket stored = requireNonNull(ticket);
+    return hasAccountKey()
+        ? stored.toBuilder()
+            .setSignature(
+                key.signHash(JoinProofs.computeAccountHash(groupId, getId(), joiner, generation)))
+            .setGeneration(generation)
+            .build()
+        : stored;
   }
 
   /**
@@ -161,13 +238,13 @@ public final class Invitation {
   public boolean equals(@Nullable Object other) {
     return other instanceof Invitation invitation
         && groupId.equals(invitation.groupId)
-        && key.getId().equals(invitation.key.getId())
+        && getIdentifier().equals(invitation.getIdentifier())
         && donors.equals(invitation.donors);
   }
 
   @Override
   public int hashCode() {
-    return key.getId().hashCode();
+    return getIdentifier().hashCode();
   }
 
   @Override
@@ -176,7 +253,13 @@ public final class Invitation {
   }
 
   public ByteString getId() {
-    return JoinProofs.deriveInvitationId(getInviter(), key.getId());
+    return ticket != null
+        ? ticket.getInvitationId()
+        : JoinProofs.deriveInvitationId(getInviter(), key.getId());
+  }
+
+  private ByteString getIdentifier() {
+    return ticket != null ? ticket.getInvitationId() : key.getId().bytes();
   }
 
   private MachineId getInviter() {

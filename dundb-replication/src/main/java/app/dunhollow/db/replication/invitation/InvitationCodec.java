@@ -36,6 +36,7 @@ final class InvitationCodec {
   /** The {@code bytes} of a donor list, and the offset at which its compressed form ends. */
   private record InflatedDonors(ByteBuffer bytes, int endOffset) {}
 
+  private static final String PREFIX = "dundb";
   private static final String FORMAT_VERSION = "1";
   private static final int CHECKSUM_LENGTH = 4;
   private static final int DONORS_OFFSET = GroupId.LENGTH + Invitation.SECRET_LENGTH;
@@ -49,14 +50,16 @@ final class InvitationCodec {
   /** The lookahead lets a match start within the Base64 characters that follow an earlier one. */
   private static final Pattern CANDIDATE =
       Pattern.compile(
-          "(?i:dundb)([0-9]{1,4})_(?=([A-Za-z0-9_-]{0," + (MAX_BASE64_LENGTH + 1) + "}))");
+          "(?i:(dundb(?:account|link)?))([0-9]{1,4})_(?=([A-Za-z0-9_-]{0,"
+              + (MAX_BASE64_LENGTH + 1)
+              + "}))");
 
   private InvitationCodec() {}
 
   static String encode(
       GroupId groupId, ByteString secret, List<Endpoint> donors, int fallbackCount) {
     ByteString content = groupId.bytes().concat(secret).concat(encodeDonors(donors, fallbackCount));
-    return "dundb"
+    return PREFIX
         + FORMAT_VERSION
         + "_"
         + Bytes.encodeText(content.concat(computeChecksum(content)));
@@ -64,6 +67,15 @@ final class InvitationCodec {
 
   /** Returns the only invitation that {@code text} contains, once or more often. */
   static Invitation decode(String text) {
+    return decode(text, PREFIX, "an invitation");
+  }
+
+  static String replacePrefix(String text, String prefix) {
+    return prefix + text.substring(PREFIX.length());
+  }
+
+  /** Considers only the texts that start with {@code prefix}; errors name {@code description}. */
+  static Invitation decode(String text, String prefix, String description) {
     if (text.length() > MAX_TEXT_LENGTH) {
       throw new InvalidInvitationException(
           "The text has " + text.length() + " characters, limit " + MAX_TEXT_LENGTH);
@@ -72,12 +84,15 @@ final class InvitationCodec {
     InvalidInvitationException failure = null;
     Matcher matcher = CANDIDATE.matcher(IGNORED_CHARACTERS.matcher(text).replaceAll(""));
     while (matcher.find()) {
-      if (matcher.group(2).length() > MAX_BASE64_LENGTH) {
+      if (!matcher.group(1).equalsIgnoreCase(prefix)) {
+        continue;
+      }
+      if (matcher.group(3).length() > MAX_BASE64_LENGTH) {
         throw new InvalidInvitationException(
             "Invitation has too many characters, limit " + MAX_BASE64_LENGTH);
       }
       try {
-        invitations.add(decodeCandidate(matcher.group(1), matcher.group(2)));
+        invitations.add(decodeCandidate(matcher.group(2), matcher.group(3)));
       } catch (InvalidInvitationException e) {
         failure = e;
       }
@@ -90,7 +105,12 @@ final class InvitationCodec {
       throw failure != null
           ? failure
           : new InvalidInvitationException(
-              "The text is not an invitation, which starts with \"dundb" + FORMAT_VERSION + "_\"");
+              "The text is not "
+                  + description
+                  + ", which starts with \""
+                  + prefix
+                  + FORMAT_VERSION
+                  + "_\"");
     }
     return invitations.iterator().next();
   }

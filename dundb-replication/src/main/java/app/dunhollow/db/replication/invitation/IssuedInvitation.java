@@ -111,7 +111,7 @@ public record IssuedInvitation(
   }
 
   /** Returns the most senior other writers that have an address, unless the group has hosts. */
-  private static List<Endpoint> selectFallbacks(Membership membership, MachineId self) {
+  static List<Endpoint> selectFallbacks(Membership membership, MachineId self) {
     return membership.getHosts().isEmpty()
         ? selectWriters(membership, self, writer -> true)
         : List.of();

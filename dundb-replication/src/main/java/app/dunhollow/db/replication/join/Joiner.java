@@ -253,7 +253,7 @@ public final class Joiner {
     }
     if (!isCandidate(channel.getPeer())) {
       backoff.postponeDial(channel.getPeer(), Channel.REFUSAL_RETRY_MILLIS);
-    } else if (refusal.getUnusedGeneration() > 0) {
+    } else if (refusal.getUnusedGeneration() > 0 && invitation.canSign()) {
       proof = createProof(state, invitation, refusal.getUnusedGeneration());
     } else if (refusal.hasExpiry()) {
       ReplicaError error =

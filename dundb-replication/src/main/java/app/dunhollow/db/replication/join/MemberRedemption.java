@@ -1,18 +1,26 @@
 package app.dunhollow.db.replication.join;
 
+import static java.util.stream.Collectors.toSet;
+
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.membership.ContentKey;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.MemberInvitations;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.membership.wire.KeyShares;
 import app.dunhollow.db.replication.proto.GateRecord;
 import app.dunhollow.db.replication.state.Gate;
 import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,6 +112,32 @@ public final class MemberRedemption {
             state.getKeyRing().createOwnGrantRecord(state.getMachine().environment().random()));
         state.eraseSecret(invitation);
       }
+    }
+  }
+
+  /**
+   * Runs before each commit. Seals the content keys that an account's key has opened to this
+   * device, so that the join survives a restart without that key, and discards it when the join
+   * ends.
+   */
+  public void saveAccountKeys() {
+    Invitation invitation = state.getGate().findAccountInvitation();
+    if (invitation == null) {
+      return;
+    }
+    List<ContentKey> headKeys = state.hasFounding() ? state.getKeyRing().getHeadKeys() : List.of();
+    Set<ByteString> savedIds =
+        invitation.getSealedKeys().stream().map(KeyShares::getKeyId).collect(toSet());
+    if (!headKeys.stream().map(ContentKey::getId).allMatch(savedIds::contains)) {
+      List<KeyShares> keys = new ArrayList<>();
+      Random random = state.getMachine().environment().random();
+      headKeys.forEach(
+          key -> keys.add(key.createShares(List.of(state.getSelf()), List.of(), random)));
+      invitation = invitation.withSealedKeys(keys);
+      state.getGate().updateAccountInvitation(invitation);
+    }
+    if (!state.getGate().isJoining()) {
+      state.eraseSecret(invitation);
     }
   }
 

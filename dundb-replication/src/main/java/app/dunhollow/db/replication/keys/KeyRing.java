@@ -39,6 +39,9 @@ public final class KeyRing {
   /** Keeps a grant within the size limit of a control record. The next grant has the rest. */
   public static final int MAX_SHARES_PER_GRANT = 2_000;
 
+  /** Covers every device. A grant has the shares of further invitations and account keys. */
+  private static final int MAX_SHARES_PER_ROTATION = 3_100;
+
   private final KeyAccess access;
   private final MembershipEditor editor;
   private final Membership membership;
@@ -67,6 +70,11 @@ public final class KeyRing {
     identities.add(self);
     identities.addAll(otherKeys);
     deriver = new KeyDeriver(access, identities);
+    for (Invitation invitation : redeemed) {
+      if (!invitation.getSealedKeys().isEmpty()) {
+        addShares(self.getId(), invitation.getSealedKeys());
+      }
+    }
   }
 
   /** Returns null if this device cannot derive {@code keyId} from the present records. */
@@ -161,7 +169,10 @@ public final class KeyRing {
 
   /** Returns a control record that introduces a new key. Needs a member. */
   public ByteString createRotationRecord(Random random) {
-    Set<MachineId> recipients = access.getRecipients();
+    Set<MachineId> recipients =
+        access.getRecipients().stream()
+            .limit(MAX_SHARES_PER_ROTATION)
+            .collect(toCollection(LinkedHashSet::new));
     recipients.add(self);
     return editor.createRotation(
         ContentKey.generate(random).createShares(recipients, getHeadKeys(), random));

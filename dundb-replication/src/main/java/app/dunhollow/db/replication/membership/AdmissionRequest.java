@@ -110,10 +110,12 @@ public final class AdmissionRequest {
         && checkPreconditions() instanceof AdmissionDecision.Defer;
   }
 
-  /** Returns the generation with which a joiner must present a recovery key again, or 0. */
+  /**
+   * Returns the generation with which a joiner must present a recovery or account key again, or 0.
+   */
   public int findUnusedGeneration() {
     InvitationGrant invitation = findInvitation();
-    if (invitation == null || !invitation.isRecovery() || !verifyProof(invitation)) {
+    if (invitation == null || invitation.isOrdinary() || !verifyProof(invitation)) {
       return 0;
     }
     int generation = JoinProofs.selectGeneration(membership, proof.getInvitationId(), joiner.id());
@@ -162,9 +164,21 @@ public final class AdmissionRequest {
     if (membership.getRole(joiner.id()) != null && !hasEndedAllGrants()) {
       return decideForMember();
     }
+    if (invitation != null && invitation.isDirectLink()) {
+      return invitation.admitted.isEmpty()
+          ? new AdmissionDecision.Defer()
+          : new AdmissionDecision.Reject(
+              "INVITATION_REVOKED", "This device was removed after its account had linked it");
+    }
     if (invitation == null || !verifyProof(invitation)) {
       return new AdmissionDecision.Reject(
           "INVALID_INVITATION", "The join proof is not valid for device " + joiner.id());
+    }
+    if (invitation.isAccountKey()
+        && !AccountKeys.isInEffect(invitation, membership.getResolution())) {
+      return new AdmissionDecision.Reject(
+          "INVITATION_REVOKED",
+          "The account key was replaced, or all of its devices have been removed from this group; ask an admin for a new invitation");
     }
     if (membership.getResolution().isRevoked(invitation)
         || new MissedInvitations(membership, true).containsInvitation(invitation)) {
@@ -263,13 +277,14 @@ public final class AdmissionRequest {
     Authority authority = findDonorAuthority();
     return authority != null
         && membership.getResolution().isConfirmed(authority)
-        && (authority.role().role.canWrite() || invitation.terms.getLinkDevice())
+        && (authority.role().role.canWrite()
+            || (invitation.isOrdinary() && invitation.terms.getLinkDevice()))
         && (invitation.allowsDonor(donor, false)
             || KeyLinks.inheritsInvitation(membership.getGraph(), authority.device(), invitation));
   }
 
   private int getGeneration(InvitationGrant invitation) {
-    return invitation.isRecovery() ? Math.max(0, proof.getGeneration()) : 0;
+    return invitation.isOrdinary() ? 0 : Math.max(0, proof.getGeneration());
   }
 
   private boolean verifyProof(InvitationGrant invitation) {
@@ -277,7 +292,7 @@ public final class AdmissionRequest {
         verified
             || Identity.verifySignature(
                 invitation.publicKey,
-                JoinProofs.computeSignedHash(
+                invitation.computeProofHash(
                     membership.getFounding().getGroupId(), joiner.id(), getGeneration(invitation)),
                 proof.getSignature());
     return verified;

@@ -136,7 +136,11 @@ final class AuthorityGraph {
   @Nullable InvitationGrant findHeldInvitation(MachineId device) {
     List<DeviceGrant> grants = getGrants(device);
     InvitationGrant invitation = grants.size() == 1 ? grants.get(0).invitation : null;
-    return presentedInvitationIds.containsKey(device) ? null : invitation;
+    return invitation == null
+            || invitation.isSecretless()
+            || presentedInvitationIds.containsKey(device)
+        ? null
+        : invitation;
   }
 
   void addDeviceGrant(DeviceGrant grant) {

@@ -39,7 +39,7 @@ public final class InvitationClosures {
     return graph.invitationsByRecord.values().stream()
         .filter(
             invitation ->
-                !invitation.isRecovery()
+                invitation.isOrdinary()
                     && !graph.closedInvitationIds.contains(invitation.source.id)
                     && !membership.getResolution().isRevoked(invitation))
         .map(

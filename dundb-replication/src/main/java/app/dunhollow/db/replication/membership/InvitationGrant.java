@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.membership;
 
 import static java.util.stream.Collectors.toList;
 
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import com.google.protobuf.ByteString;
@@ -53,6 +54,16 @@ final class InvitationGrant {
         previousKey);
   }
 
+  static InvitationGrant forAccountKey(RecordNode source) {
+    return new InvitationGrant(
+        source,
+        InvitationRecord.newBuilder()
+            .setPublicKey(source.content.getAccountKey().getPublicKey())
+            .setLinkDevice(true)
+            .setExpiresAtMillis(Long.MAX_VALUE)
+            .build());
+  }
+
   InvitationRecord getFullTerms() {
     if (fullTerms == null) {
       fullTerms = expandTerms();
@@ -74,7 +85,14 @@ final class InvitationGrant {
   }
 
   ByteString getInvitationId() {
-    return JoinProofs.deriveInvitationId(source.author, publicKey);
+    return isAccountKey() ? source.id : JoinProofs.deriveInvitationId(source.author, publicKey);
+  }
+
+  /** Returns what a join proof of {@code device} signs. */
+  ByteString computeProofHash(GroupId groupId, MachineId device, int generation) {
+    return isAccountKey()
+        ? JoinProofs.computeAccountHash(groupId, source.id, device, generation)
+        : JoinProofs.computeSignedHash(groupId, device, generation);
   }
 
   int getRecordIdPrefix() {
@@ -83,7 +101,31 @@ final class InvitationGrant {
 
   /** Returns whether this is a recovery key, from the founding record or from a proposal. */
   boolean isRecovery() {
-    return !source.content.hasInvitation();
+    return !isOrdinary() && !isAccountKey();
+  }
+
+  /** Returns false for a recovery key and an account key, which never expire or close. */
+  boolean isOrdinary() {
+    return source.content.hasInvitation();
+  }
+
+  boolean isAccountKey() {
+    return source.content.hasAccountKey();
+  }
+
+  /** Returns whether this is a link that its inviter redeems for the joiner; see AccountLinks. */
+  boolean isDirectLink() {
+    return terms.getLinkDevice()
+        && terms.getMaxUses() == 1
+        && terms.getAdmittersCount() == 0
+        && terms.getKeysCount() == 0;
+  }
+
+  /**
+   * Returns whether no device keeps the secret, so that only the inviter's removal revokes this.
+   */
+  boolean isSecretless() {
+    return isAccountKey() || isDirectLink();
   }
 
   /** Returns null for a recovery key, which no member can revoke. */
@@ -156,7 +198,7 @@ final class InvitationGrant {
       return getAdmitters().contains(donor);
     }
     boolean decidesSeniority = terms.getLinkDevice() || terms.getRole() == Role.ADMIN.toCode();
-    return isRecovery()
+    return !isOrdinary()
         || !decidesSeniority
         || donorIsHost
         || donor.equals(source.author)

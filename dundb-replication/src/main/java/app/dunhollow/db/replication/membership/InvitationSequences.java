@@ -67,7 +67,7 @@ public final class InvitationSequences {
       Membership membership, MachineId inviter) {
     InvitationGrant latest = null;
     for (InvitationGrant invitation : membership.getGraph().invitationsByRecord.values()) {
-      if (!invitation.isRecovery()
+      if (invitation.isOrdinary()
           && invitation.source.author.equals(inviter)
           && (latest == null || invitation.source.arrivalIndex > latest.source.arrivalIndex)) {
         latest = invitation;

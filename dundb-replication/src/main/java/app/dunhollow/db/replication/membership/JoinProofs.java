@@ -38,13 +38,16 @@ public final class JoinProofs {
         .toByteString();
   }
 
-  /** Returns 0, or for a recovery key the least generation that {@code joiner} has not used. */
+  /**
+   * Returns 0, or for a recovery or account key the least generation that {@code joiner} has not
+   * used.
+   */
   public static int selectGeneration(
       Membership membership, ByteString invitationId, MachineId joiner) {
     InvitationGrant key = membership.findInvitation(invitationId);
     int generation = 0;
     while (key != null
-        && key.isRecovery()
+        && !key.isOrdinary()
         && membership
             .getGraph()
             .deviceGrants
@@ -57,6 +60,17 @@ public final class JoinProofs {
   static ByteString computeSignedHash(GroupId groupId, MachineId device, int generation) {
     return Hashes.computeHash(
         "dundb/join-proof", groupId.bytes(), device.bytes(), encodeGeneration(generation));
+  }
+
+  /** An account has one key for all of its registrations, so its proof names one of them. */
+  public static ByteString computeAccountHash(
+      GroupId groupId, ByteString registrationId, MachineId device, int generation) {
+    return Hashes.computeHash(
+        "dundb/account-proof",
+        groupId.bytes(),
+        registrationId,
+        device.bytes(),
+        encodeGeneration(generation));
   }
 
   static ByteString encodeGeneration(int generation) {

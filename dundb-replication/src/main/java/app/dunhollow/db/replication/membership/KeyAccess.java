@@ -129,6 +129,10 @@ public final class KeyAccess {
    * Returns whether {@code invitation} is open, and every device known to hold it may have keys.
    */
   boolean isEntitled(InvitationGrant invitation) {
+    if (invitation.isAccountKey()) {
+      return AccountKeys.isInEffect(invitation, membership.getResolution())
+          && !graph.grantsByDevice.containsKey(invitation.publicKey);
+    }
     // A recovery key must work after the removal of every device that has used it.
     if (invitation.isRecovery()) {
       return !membership.getResolution().isRevoked(invitation)

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.membership;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,18 @@ public final class MemberInvitations {
     InvitationGrant invitation = membership.findInvitation(invitationId);
     return invitation != null
         && invitation.admitted.stream().noneMatch(grant -> grant.device.equals(device));
+  }
+
+  /**
+   * Returns the invitation that created the member of the inviter of {@code invitationId}, if any.
+   */
+  public static @Nullable InvitationRecord findInviterInvitation(
+      Membership membership, ByteString invitationId) {
+    Authority inviter =
+        requireNonNull(membership.getGraph().invitationsById.get(invitationId)).findInviter();
+    InvitationGrant invitation =
+        inviter == null ? null : inviter.device().member.devices.get(0).invitation;
+    return invitation == null ? null : invitation.getFullTerms();
   }
 
   /**

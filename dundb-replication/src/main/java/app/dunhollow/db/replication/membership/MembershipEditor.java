@@ -124,7 +124,9 @@ public final class MembershipEditor {
   public ByteString createInvitationRevocation(String invitationId) {
     for (InvitationGrant invitation : graph.invitationsById.values()) {
       Authority inviter = invitation.findInviter();
-      if (inviter != null && Bytes.encodeText(invitation.getInvitationId()).equals(invitationId)) {
+      if (inviter != null
+          && invitation.isOrdinary()
+          && Bytes.encodeText(invitation.getInvitationId()).equals(invitationId)) {
         Authority authority = getAuthorityOver(inviter.device().member, "Revoking an invitation");
         RevocationRecord.Builder revocation = RevocationRecord.newBuilder();
         addInvitation(revocation, invitation);
@@ -355,7 +357,9 @@ public final class MembershipEditor {
     addOpenInvitations(
         revocation,
         invitation ->
-            revokesAll || isWrittenBy(invitation, repetition ? inviters : member.devices));
+            invitation.isSecretless()
+                ? isWrittenBy(invitation, inviters)
+                : revokesAll || isWrittenBy(invitation, repetition ? inviters : member.devices));
     // The earlier revocation of such a link leaves a concurrent joiner an unconfirmed member.
     graph.invitationsByRecord.values().stream()
         .filter(membership.getResolution().revokedInvitations::contains)
@@ -418,8 +422,7 @@ public final class MembershipEditor {
     return devices.contains(requireNonNull(invitation.source.authority).device());
   }
 
-  private static void addInvitation(
-      RevocationRecord.Builder revocation, InvitationGrant invitation) {
+  static void addInvitation(RevocationRecord.Builder revocation, InvitationGrant invitation) {
     revocation.addInvitationRecords(invitation.source.id);
     invitation.admitted.forEach(grant -> revocation.addSeen(grant.id));
   }
@@ -458,7 +461,7 @@ public final class MembershipEditor {
     }
   }
 
-  private ByteString buildRevocation(Authority authority, RevocationRecord.Builder revocation) {
+  ByteString buildRevocation(Authority authority, RevocationRecord.Builder revocation) {
     return membership
         .createRecordBuilder(authority)
         .setRevocation(revocation)

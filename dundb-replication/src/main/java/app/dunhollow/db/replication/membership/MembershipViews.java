@@ -51,7 +51,7 @@ final class MembershipViews {
 
   static List<InvitationView> listInvitations(AuthorityGraph graph, Resolution resolution) {
     return graph.invitationsById.values().stream()
-        .filter(invitation -> !invitation.isRecovery())
+        .filter(InvitationGrant::isOrdinary)
         .sorted(Comparator.comparing(invitation -> invitation.source.getOrder()))
         .map(invitation -> createView(graph, invitation, resolution))
         .collect(toList());

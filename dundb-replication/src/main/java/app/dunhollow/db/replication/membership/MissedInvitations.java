@@ -49,6 +49,7 @@ final class MissedInvitations {
   List<Revocation> listRemovals(InvitationGrant invitation) {
     boolean revoked = resolution.isRevoked(invitation);
     if (invitation.isRecovery()
+        || invitation.isSecretless()
         || (revoked && invitation.admitted.stream().noneMatch(this::isConfirmed))) {
       return List.of();
     }

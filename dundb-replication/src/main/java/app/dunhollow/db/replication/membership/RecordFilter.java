@@ -55,7 +55,11 @@ final class RecordFilter {
   private boolean hasValidProof(AdmissionRecord admission) {
     InvitationGrant invitation = graph.invitationsByRecord.get(admission.getInvitationRecord());
     return invitation != null
-        && hasValidProof(graph.groupId, invitation.publicKey, admission, proofVerifier);
+        && proofVerifier.acceptSignature(
+            invitation.publicKey,
+            invitation.computeProofHash(
+                graph.groupId, new MachineId(admission.getDevice()), admission.getGeneration()),
+            admission.getProof());
   }
 
   static boolean hasValidProof(

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.membership;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.replication.membership.wire.AccountKeyRecord;
 import app.dunhollow.db.replication.membership.wire.AdmissionRecord;
 import app.dunhollow.db.replication.membership.wire.AttestationRecord;
 import app.dunhollow.db.replication.membership.wire.ClockCorrectionRecord;
@@ -86,6 +87,7 @@ final class RecordLinker {
     ControlRecord content = record.content;
     switch (content.getActionCase()) {
       case INVITATION -> linkInvitation(record, content.getInvitation());
+      case ACCOUNT_KEY -> linkAccountKey(record, content.getAccountKey());
       case ADMISSION -> linkAdmission(record, content.getAdmission());
       case CLOSURE -> {
         findAuthority(record, Role.WRITER);
@@ -209,6 +211,16 @@ final class RecordLinker {
     addKeys(record, terms.getKeysList());
   }
 
+  private void linkAccountKey(RecordNode record, AccountKeyRecord content)
+      throws UnknownIdException {
+    Authority authority = findAuthority(record, Role.READER);
+    checkSealedOnlyTo(content.getPublicKey(), content.getKeysList());
+    InvitationGrant registration = InvitationGrant.forAccountKey(record);
+    attachRecord(record, authority);
+    graph.addInvitation(registration);
+    addKeys(record, content.getKeysList());
+  }
+
   private void linkRecoveryKey(RecordNode record, RecoveryKeyRecord content)
       throws UnknownIdException {
     Authority author = findAuthority(record, Role.ADMIN);
@@ -257,11 +269,13 @@ final class RecordLinker {
                 && KeyLinks.inheritsInvitation(
                     graph, findAuthority(record, Role.READER).device(), invitation)),
         "author may not admit");
-    checkRule(generation == 0 || (generation > 0 && invitation.isRecovery()), "invalid generation");
+    checkRule(
+        generation == 0 || (generation > 0 && !invitation.isOrdinary()), "invalid generation");
 
     // An admission by the recovery key does not depend on its donor, whom a thief could remove.
     if (!invitation.isRecovery()) {
-      attachToHostOrMember(record, invitation.terms.getLinkDevice() ? Role.READER : Role.WRITER);
+      boolean isOwnLink = invitation.isOrdinary() && invitation.terms.getLinkDevice();
+      attachToHostOrMember(record, isOwnLink ? Role.READER : Role.WRITER);
     }
     record.addDependency(invitation.source);
     ByteString grantId = DeviceGrant.deriveId(invitation.source.id, device, generation);

@@ -345,10 +345,17 @@ final class RevocationResolver {
                     && revocation.devices().contains(inviter)
                     && resolution.revokedGrants.contains(inviter));
     for (DeviceGrant grant : invitation.admitted) {
-      if (revocation.seenIds().contains(grant.id) || targets.isProtected(grant, revocation)) {
+      if (revocation.seenIds().contains(grant.id)) {
         continue;
       }
-      if (linksRemovedDevice) {
+      if (targets.isProtected(grant, revocation)) {
+        // Otherwise a replaced key would stay usable through the registration of a senior device.
+        if (invitation.isAccountKey() && inviter.member == revocation.author().device().member) {
+          foundEffects.excludedNodes().add(grant);
+        }
+        continue;
+      }
+      if (linksRemovedDevice || invitation.isAccountKey()) {
         excluded.add(grant);
         continue;
       }

@@ -30,6 +30,9 @@ public final class Gate {
   private final boolean keepsCopy;
   private GateRecord record;
 
+  /** The latest invitation with its account's key, which is never stored. */
+  private @Nullable Invitation accountInvitation;
+
   /** A device {@code keepsCopy} of the record, because no peer has it. */
   Gate(RecordStore store, Machine machine, boolean keepsCopy) {
     this.keepsCopy = keepsCopy;
@@ -93,7 +96,22 @@ public final class Gate {
 
   /** Returns every redeemed invitation, newest last. */
   public List<Invitation> getInvitations() {
-    return cipher.decryptInvitations(record.getEncryptedInvitationsList());
+    List<Invitation> invitations = cipher.decryptInvitations(record.getEncryptedInvitationsList());
+    if (accountInvitation != null) {
+      Collections.replaceAll(invitations, accountInvitation, accountInvitation);
+    }
+    return invitations;
+  }
+
+  /** Returns the latest invitation if this process has its account's key, else null. */
+  public @Nullable Invitation findAccountInvitation() {
+    return accountInvitation;
+  }
+
+  /** Stores {@code updated} in place of {@link #findAccountInvitation}, which it equals. */
+  public void updateAccountInvitation(Invitation updated) {
+    accountInvitation = updated;
+    saveRecord(replaceInvitations(getInvitations()));
   }
 
   /** Returns the redeemed invitation with {@code invitationId}, or null. */
@@ -307,8 +325,15 @@ public final class Gate {
   void markJoining(Invitation invitation, boolean keepsKey, List<ByteString> syncedGrantIds) {
     GateRecord.Phase previousPhase = getPhaseBeforeJoin();
     List<Invitation> invitations = getInvitations();
-    invitations.remove(invitation);
-    invitations.add(invitation);
+    int index = invitations.indexOf(invitation);
+    Invitation latest = invitation;
+    if (index >= 0) {
+      Invitation earlier = invitations.remove(index);
+      // The earlier ticket may have the only copy of a content key.
+      latest = invitation.withSealedKeysOf(earlier);
+    }
+    invitations.add(latest);
+    accountInvitation = latest.hasAccountKey() ? latest : null;
     saveRecord(
         replaceInvitations(invitations)
             .setPhaseBeforeJoin(keepsKey ? previousPhase : GateRecord.Phase.NONE)
@@ -323,6 +348,7 @@ public final class Gate {
   void eraseSecret(Invitation spent) {
     List<Invitation> invitations = getInvitations();
     Collections.replaceAll(invitations, spent, spent.withoutSecret());
+    accountInvitation = null;
     saveRecord(replaceInvitations(invitations));
   }
 

@@ -3,6 +3,7 @@ package app.dunhollow.db.replication.state;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.invitation.AccountInvitations;
 import app.dunhollow.db.replication.invitation.Invitation;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -27,7 +28,7 @@ final class InvitationCipher {
     for (ByteString ciphertext : ciphertexts) {
       ByteString text = deriveKey().decrypt(ciphertext, ByteString.EMPTY);
       if (text != null) {
-        invitations.add(Invitation.parse(text.toStringUtf8()));
+        invitations.add(AccountInvitations.parseStored(text.toStringUtf8()));
       }
     }
     return invitations;

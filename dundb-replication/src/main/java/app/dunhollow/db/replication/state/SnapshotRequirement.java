@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.membership.MemberInvitations;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
@@ -40,7 +41,7 @@ public final class SnapshotRequirement {
     InvitationRecord invitation = membership.getInvitationRecord(invitationId);
     InvitationRecord linked =
         invitation.getLinkDevice()
-            ? membership.findInvitationOf(membership.getInviter(invitationId))
+            ? MemberInvitations.findInviterInvitation(membership, invitationId)
             : null;
     return linked == null ? invitation : linked;
   }
