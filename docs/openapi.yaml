@@ -693,6 +693,138 @@ paths:
         '204':
           description: No content
         default: {$ref: '#/components/responses/Error'}
+  /v1/account:
+    get:
+      operationId: getAccount
+      summary: Get the status of the account, now or when it is synced, has ended or the time is up.
+      parameters:
+        - {name: wait, in: query, schema: {enum: [synced]}}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, default: 30000}}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AccountStatus'}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: createAccount
+      summary: Create an account for the device's present and later groups. No device keeps its key.
+      responses:
+        '201':
+          description: Created
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account_key, hosted]
+                properties:
+                  account_key: {type: string}
+                  hosted: {type: boolean}
+        default: {$ref: '#/components/responses/Error'}
+    delete:
+      operationId: detachAccount
+      summary: Detach this device from its account. It keeps its groups.
+      responses:
+        '204':
+          description: No content
+        default: {$ref: '#/components/responses/Error'}
+  /v1/account/restore:
+    post:
+      operationId: restoreAccount
+      summary: Get all groups of an account with its key.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [account_key]
+              properties:
+                account_key: {type: string}
+      responses:
+        '202':
+          description: Accepted
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AccountStatus'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/account/link-codes:
+    post:
+      operationId: createLinkCode
+      summary: Create a code that links one device to the account within 15 minutes.
+      responses:
+        '201':
+          description: Created
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [link_code]
+                properties:
+                  link_code: {type: string}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/account/link:
+    post:
+      operationId: linkAccount
+      summary: Get all groups of an account with a link code.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [link_code]
+              properties:
+                link_code: {type: string}
+      responses:
+        '202':
+          description: Accepted
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AccountStatus'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/account/key:
+    put:
+      operationId: replaceAccountKey
+      summary: Replace the account key, given the present one.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [account_key]
+              properties:
+                account_key: {type: string}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account_key]
+                properties:
+                  account_key: {type: string}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/account/devices/{device_id}:
+    parameters:
+      - {name: device_id, in: path, required: true, schema: {type: string}}
+    delete:
+      operationId: removeAccountDevice
+      summary: Remove another device from the account and from every group.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [removed_device_ids]
+                properties:
+                  removed_device_ids: {type: array, items: {type: string}}
+        default: {$ref: '#/components/responses/Error'}
   /v1/device/sync:
     post:
       operationId: syncOnce
@@ -790,6 +922,17 @@ components:
         outdated_device_ids: {type: array, items: {type: string}, description: "The devices that need an upgrade, or whose app caps the level."}
         outdated_host_ids: {type: array, items: {type: string}, description: "The same for the hosts, as far as the present connections show it."}
         recovery_key: {type: string, description: "Only in the response that creates a recoverable group."}
+    AccountStatus:
+      type: object
+      required: [state, hosted, synced, device_ids, pending_group_ids, uncovered_group_ids, last_error]
+      properties:
+        state: {enum: [NONE, JOINING, ACTIVE, REJECTED, REMOVED]}
+        hosted: {type: boolean, description: "Whether hosts store the account; in state NONE, whether they would."}
+        synced: {type: boolean, description: "Every change of the account has reached all groups and their hosts."}
+        device_ids: {type: array, items: {type: string}}
+        pending_group_ids: {type: array, items: {type: string}, description: "The groups that are still arriving, or lack a change of the account."}
+        uncovered_group_ids: {type: array, items: {type: string}, description: "The groups that the key does not restore yet."}
+        last_error: {$ref: '#/components/schemas/SyncError'}
     SyncError:
       type: [object, 'null']
       required: [code, message]

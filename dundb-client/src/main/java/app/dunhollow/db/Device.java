@@ -42,6 +42,9 @@ public interface Device extends AutoCloseable {
   /** Returns the URIs at which other machines can reach this device, direct and relayed. */
   List<String> getAddresses();
 
+  /** Returns the calls that create, restore, link and manage this device's account. */
+  Account getAccount();
+
   /**
    * Founds a group with this device as its first admin. The group is on disk and writable when the
    * call returns, also offline. After a crash during the call there is a whole group or none.

@@ -8,6 +8,7 @@ import app.dunhollow.db.cli.server.FleetCommand;
 import app.dunhollow.db.cli.server.HostCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
 import app.dunhollow.db.cli.server.RelayCommand;
+import app.dunhollow.db.cli.user.AccountCommand;
 import app.dunhollow.db.cli.user.CreateCommand;
 import app.dunhollow.db.cli.user.ExportCommand;
 import app.dunhollow.db.cli.user.ImportCommand;
@@ -54,6 +55,7 @@ public final class Main {
           JoinCommand.class,
           StatusCommand.class,
           MembersCommand.class,
+          AccountCommand.class,
           RecoveryCommand.class,
           SqlCommand.class,
           MigrateCommand.class,

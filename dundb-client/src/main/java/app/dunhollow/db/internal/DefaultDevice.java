@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal;
 
+import app.dunhollow.db.Account;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.RecoverableGroup;
@@ -15,6 +16,7 @@ import app.dunhollow.db.core.runtime.OutOfMemoryRecovery;
 import app.dunhollow.db.core.runtime.ResourceStack;
 import app.dunhollow.db.core.runtime.SpeculativeTask;
 import app.dunhollow.db.error.NotFoundException;
+import app.dunhollow.db.internal.account.AccountRunner;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.DeviceKeys;
 import app.dunhollow.db.internal.files.GroupFiles;
@@ -46,6 +48,7 @@ public final class DefaultDevice implements Device {
 
   private final DeviceNetworks network;
   private final GroupRegistry registry;
+  private final DefaultAccount account;
 
   public DefaultDevice(DeviceOptions options) {
     try {
@@ -91,6 +94,12 @@ public final class DefaultDevice implements Device {
       registry = new GroupRegistry(machine, keys, files, executors, options);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);
+      account =
+          new DefaultAccount(
+              directory.getPath(), machine, registry, key -> createFounding(key, false), executors);
+      resources.addResource(account::close);
+      registry.setAccount(account);
+      account.resume();
       if (!machine.keys().isEmpty()) {
         keys.selectListeningKey(listUsedKeys());
         resources.addResource(() -> keys.selectListeningKey(listUsedKeys()));
@@ -116,6 +125,11 @@ public final class DefaultDevice implements Device {
     List<String> uris = new ArrayList<>();
     network.getAddresses().forEach(address -> uris.add(address.uri()));
     return List.copyOf(uris);
+  }
+
+  @Override
+  public Account getAccount() {
+    return account;
   }
 
   @Override
@@ -146,23 +160,29 @@ public final class DefaultDevice implements Device {
   @Override
   public Group joinGroup(String invitation) {
     Preloader.cancelWarmUp();
-    return registry.joinGroup(Invitation.parse(invitation));
+    Invitation parsed = Invitation.parse(invitation);
+    AccountRunner runner = account.findRunner();
+    if (runner != null) {
+      runner.cancelErasure(parsed.getGroupId());
+    }
+    return registry.joinGroup(parsed);
   }
 
   @Override
   public List<Group> getGroups() {
-    return List.copyOf(registry.getGroups());
+    return List.copyOf(
+        registry.getGroups().stream().filter(registry::isVisible).collect(Collectors.toList()));
   }
 
   @Override
   public Group getGroup(String groupId) {
-    Group group;
+    DefaultGroup group;
     try {
       group = registry.findGroup(GroupId.parse(groupId));
     } catch (IllegalArgumentException e) {
       throw new NotFoundException("groupId is not the id of a group", e);
     }
-    if (group == null) {
+    if (group == null || !registry.isVisible(group)) {
       throw new NotFoundException("This device has no such group: groupId=" + groupId);
     }
     return group;
@@ -204,11 +224,18 @@ public final class DefaultDevice implements Device {
                 Arguments.toMillis(timeout),
                 () -> executors.background().execute(() -> result.complete(false)));
     // The list of the groups waits for those that are still opening.
-    executors.background().execute(() -> awaitGroupsSynced(result));
+    CompletableFuture<?> accountSynced =
+        account.findRunner() == null
+            ? CompletableFuture.completedFuture(null)
+            : account.whenSynced();
+    var unusedSync =
+        accountSynced.whenCompleteAsync(
+            (status, failure) -> awaitGroupsSynced(result), executors.background());
     var unusedCleanup =
         result.whenComplete(
             (synced, failure) -> {
               timer.cancel();
+              accountSynced.cancel(false);
               foregroundRequest.cancel();
             });
     return result;
@@ -277,6 +304,7 @@ public final class DefaultDevice implements Device {
     boolean allGroupsOpen = registry.getUnreadableGroupIds().isEmpty();
     CompletableFuture<?>[] waits =
         registry.getGroups().stream()
+            .filter(registry::isVisible)
             .map(DefaultGroup::whenSynced)
             .toArray(CompletableFuture<?>[]::new);
     var unusedSync =

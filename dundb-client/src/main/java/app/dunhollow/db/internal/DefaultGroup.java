@@ -23,6 +23,7 @@ import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.NotYetSyncedException;
+import app.dunhollow.db.internal.account.AccountRunner;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.EngineLease;
 import app.dunhollow.db.internal.engine.EngineListener;
@@ -108,7 +109,13 @@ final class DefaultGroup implements Group {
 
   @Override
   public GroupStatus awaitReplicated(Duration timeout) {
-    return statusPublisher.awaitStatus(DefaultGroup::endsReplicatedWait, timeout);
+    if (registry.findAccountRunner() == null) {
+      return statusPublisher.awaitStatus(DefaultGroup::endsReplicatedWait, timeout);
+    }
+    CompletableFuture<GroupStatus> status = whenReplicated();
+    return DefaultAccount.awaitResult(status, timeout)
+        ? status.join()
+        : statusPublisher.awaitStatus(DefaultGroup::endsReplicatedWait, Duration.ZERO);
   }
 
   @Override
@@ -137,7 +144,18 @@ final class DefaultGroup implements Group {
 
   @Override
   public CompletableFuture<GroupStatus> whenReplicated() {
-    return statusPublisher.whenStatus(DefaultGroup::endsReplicatedWait);
+    CompletableFuture<GroupStatus> replicated =
+        statusPublisher.whenStatus(DefaultGroup::endsReplicatedWait);
+    AccountRunner runner = registry.findAccountRunner();
+    if (runner == null) {
+      return replicated;
+    }
+    // The user may lose the device after this wait, so the account's key must cover the group.
+    CompletableFuture<GroupStatus> covered =
+        replicated.thenCompose(
+            status -> runner.whenCovered(holder.getGroupId()).thenApply(result -> status));
+    var unused = covered.whenComplete((status, failure) -> replicated.cancel(false));
+    return covered;
   }
 
   @Override

@@ -9,6 +9,7 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.internal.account.AccountRunner;
 import app.dunhollow.db.internal.engine.EngineListener;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.events.CallbackExecutors;
@@ -58,6 +59,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
   private final Map<GroupId, DefaultGroup> groups = new ConcurrentHashMap<>();
 
   private boolean closed;
+  private volatile @Nullable DefaultAccount account;
 
   GroupRegistry(
       Machine machine,
@@ -72,6 +74,16 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     pushToken = new DevicePushToken(machine, options.dataDirectory, groups);
     openGroups = new OpenGroups(machine);
     context = new EngineHolder.Context(machine, keys, files, openGroups);
+  }
+
+  void setAccount(DefaultAccount newAccount) {
+    account = newAccount;
+  }
+
+  /** Returns null if this device has never had an account. */
+  @Nullable AccountRunner findAccountRunner() {
+    DefaultAccount present = account;
+    return present == null ? null : present.findRunner();
   }
 
   /** Returns at once. The dormant groups are then watched, and the others open. */
@@ -126,6 +138,21 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
   void forgetGroup(DefaultGroup group, boolean discardUnreplicated) {
     EngineHolder holder = group.getHolder();
     holder.run(discardUnreplicated ? GroupEngine::announceErasure : GroupEngine::closeIfReplicated);
+    AccountRunner runner = findAccountRunner();
+    try {
+      if (runner != null) {
+        runner.markForgotten(holder.getGroupId());
+      }
+    } catch (StorageException e) {
+      // A full disk must not prevent the erasure.
+      LOG.warn("The account may return {} to this device", group, e);
+    }
+    deleteGroup(group);
+  }
+
+  /** Closes the group and deletes its files, without any check. */
+  void deleteGroup(DefaultGroup group) {
+    EngineHolder holder = group.getHolder();
     group.close(/* staysDormant= */ false);
     synchronized (this) {
       checkOpen();
@@ -138,6 +165,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
 
   List<String> getUnreadableGroupIds() {
     return listGroups(/* unreadable= */ true).stream()
+        .filter(this::isVisible)
         .map(DefaultGroup::getId)
         .collect(Collectors.toList());
   }
@@ -150,9 +178,20 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     moveAside(GroupId.parse(groupId), /* importsContent= */ false);
   }
 
-  /** Waits for the groups that are not dormant to open. */
+  /** Returns false for the directory of an account. */
+  boolean isVisible(DefaultGroup group) {
+    AccountRunner runner = findAccountRunner();
+    return runner == null || !runner.isDirectory(group.getHolder().getGroupId());
+  }
+
+  /** Waits for the groups that are not dormant to open. Includes the directory of an account. */
   List<DefaultGroup> getGroups() {
     return listGroups(/* unreadable= */ false);
+  }
+
+  /** Does not block; the result may be unloaded or unreadable. */
+  @Nullable DefaultGroup findListedGroup(GroupId groupId) {
+    return groups.get(groupId);
   }
 
   /** Opens the group unless it is dormant, and throws if it is unreadable. */
@@ -336,6 +375,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
         groups.put(groupId, group);
       }
       pushToken.markChanged(groupId);
+      reportGroupEvent(groupId);
       return group;
     } catch (RuntimeException e) {
       group.close(/* staysDormant= */ false);
@@ -356,7 +396,18 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
                     () -> {
                       listener.onStatusChanged().run();
                       pushToken.markChanged(groupId);
+                      reportGroupEvent(groupId);
                     },
-                    listener.onChange())));
+                    change -> {
+                      listener.onChange().accept(change);
+                      reportGroupEvent(groupId);
+                    })));
+  }
+
+  private void reportGroupEvent(GroupId groupId) {
+    AccountRunner runner = findAccountRunner();
+    if (runner != null) {
+      runner.handleGroupEvent(groupId);
+    }
   }
 }

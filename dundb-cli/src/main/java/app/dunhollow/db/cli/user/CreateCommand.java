@@ -13,7 +13,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code dundb create}. */
-@Command(name = "create", description = "Found a group, and print its id.")
+@Command(
+    name = "create",
+    description =
+        "Found a group, and print its id. The first hosted group of a device also creates an account, whose key goes to standard error.")
 public final class CreateCommand extends DeviceCommand {
   @Parameters(paramLabel = "NAME", description = "The name of the group.")
   private String name = "";
@@ -25,6 +28,9 @@ public final class CreateCommand extends DeviceCommand {
       names = "--recoverable",
       description = "Also print a recovery key, which outranks every admin.")
   private boolean recoverable;
+
+  @Option(names = "--no-account", description = "Do not create an account with the first group.")
+  private boolean withoutAccount;
 
   @Override
   boolean createsDevice() {
@@ -61,6 +67,40 @@ public final class CreateCommand extends DeviceCommand {
       printRecoveryKey(status, groupId + "\n" + status.path("recovery_key").asText());
     } else {
       printResult(status, groupId);
+    }
+    updateAccount(session);
+  }
+
+  private void updateAccount(DeviceSession session) throws IOException {
+    JsonNode account = session.sendRequest("GET", "/v1/account", null);
+    boolean hasAccount = account.path("state").asText().equals("ACTIVE");
+    if (!withoutAccount
+        && account.path("state").asText().equals("NONE")
+        && account.path("hosted").asBoolean()
+        && session.listGroups().size() == 1) {
+      hasAccount = createAccount(session);
+    }
+    if (hasAccount
+        && session.getEmbeddedDevice() != null
+        && !session.awaitAccount(getReplicationTimeout()).path("synced").asBoolean()) {
+      getErr()
+          .println(
+              "The account key does not restore this group yet. Run `dundb node` or `dundb sync` to deliver it.");
+    }
+  }
+
+  /** The group exists already, so a failure here must not fail the command. */
+  private boolean createAccount(DeviceSession session) throws IOException {
+    try {
+      String key = session.sendRequest("POST", "/v1/account", null).path("account_key").asText();
+      getErr()
+          .println(
+              "Keep this account key offline. It restores all groups of this device with `dundb account restore`, and is not shown again:\n"
+                  + key);
+      return true;
+    } catch (ApiException e) {
+      getErr().println("Cannot create an account: " + e.getMessage());
+      return false;
     }
   }
 }

@@ -80,12 +80,19 @@ abstract class DeviceCommand implements Callable<Integer> {
 
   /** Prints a result with a recovery key, which nothing can show again or replace. */
   final void printRecoveryKey(JsonNode result, String text) {
+    printKey(result, text, "recovery");
+  }
+
+  /** Prints a result whose field {@code kind + "_key"} is the only copy of a new key. */
+  final void printKey(JsonNode result, String text, String kind) {
     printResult(result, text);
     if (getOut().checkError()) {
       throw new CommandException(
           ExitCode.FAILURE,
-          "Cannot write to standard output. This is the only copy of the new recovery key:\n"
-              + result.path("recovery_key").asText());
+          "Cannot write to standard output. This is the only copy of the new "
+              + kind
+              + " key:\n"
+              + result.path(kind + "_key").asText());
     }
   }
 

@@ -100,6 +100,12 @@ final class DeviceSession implements AutoCloseable {
     return sendRequest("GET", path, null, timeout);
   }
 
+  /** Returns the account's status once it is synced or has ended, or after {@code timeout}. */
+  JsonNode awaitAccount(Duration timeout) throws IOException {
+    return sendRequest(
+        "GET", "/v1/account?wait=synced&timeout_ms=" + timeout.toMillis(), null, timeout);
+  }
+
   /** Returns the status of every group; for an unreadable one, only its id and its state. */
   List<JsonNode> listGroups() throws IOException {
     JsonNode listing = sendRequest("GET", "/v1/groups", null);

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads and changes the membership of one group. A change is on disk when its method returns. */
 public final class MembershipOperations {
   private static final long CONNECT_MILLIS = 10_000;
+  private static final AtomicLong LAST_VERSION = new AtomicLong();
 
   private final long connectDeadlineMillis;
   private final Replica replica;
@@ -41,6 +43,8 @@ public final class MembershipOperations {
 
   /** Lets readers skip the group's executor until the membership changes. */
   private volatile @Nullable List<Member> cachedMembers;
+
+  private volatile long version = LAST_VERSION.incrementAndGet();
 
   MembershipOperations(Machine machine, Replica replica, GroupLock lock) {
     this.replica = replica;
@@ -159,7 +163,24 @@ public final class MembershipOperations {
                     new MembershipEditor(replica.getMembership(), replica.getId()))));
   }
 
+  /**
+   * Calls {@code edit} on the group's executor, if the gate is open, and makes its records durable.
+   */
+  public <T> T editReplica(Function<Replica, T> edit) {
+    return updateReplica(() -> edit.apply(replica));
+  }
+
+  public <T> T readReplica(Function<Replica, T> reader) {
+    return lock.readExclusively(() -> reader.apply(replica));
+  }
+
+  /** Returns a positive number that changes with the membership, and differs between engines. */
+  public long getVersion() {
+    return version;
+  }
+
   void invalidateCache() {
+    version = LAST_VERSION.incrementAndGet();
     cachedMembers = null;
   }
 

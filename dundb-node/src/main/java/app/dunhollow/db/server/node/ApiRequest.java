@@ -31,6 +31,8 @@ record ApiRequest(
     CompletableFuture<Void> finished) {
   static final String GROUP_PATH = "/v1/groups/{group_id}";
 
+  private static final long DEFAULT_WAIT_TIMEOUT_MILLIS = 30_000;
+
   Group getGroup() {
     return device.getGroup(getPathParameter("group_id"));
   }
@@ -42,6 +44,11 @@ record ApiRequest(
   @Nullable String getQueryParameter(String name) {
     List<String> values = queryParameters.get(name);
     return values == null ? null : values.get(0);
+  }
+
+  long getWaitTimeoutMillis() {
+    String timeout = getQueryParameter("timeout_ms");
+    return timeout == null ? DEFAULT_WAIT_TIMEOUT_MILLIS : parseUnsigned("timeout_ms", timeout);
   }
 
   JsonObject parseBody(String... allowedFields) {

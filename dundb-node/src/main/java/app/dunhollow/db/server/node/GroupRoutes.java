@@ -19,8 +19,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Routes that create, join, observe and erase groups. */
 final class GroupRoutes {
-  private static final long DEFAULT_WAIT_TIMEOUT_MILLIS = 30_000;
-
   record RecoverableStatus(@JsonUnwrapped NamedStatus status, String recoveryKey) {
     /** Omits the key. */
     @Override
@@ -74,11 +72,7 @@ final class GroupRoutes {
   private static CompletableFuture<Response> awaitStatus(ApiRequest request) {
     Group group = request.getGroup();
     String condition = request.getQueryParameter("wait");
-    String timeout = request.getQueryParameter("timeout_ms");
-    long timeoutMillis =
-        timeout == null
-            ? DEFAULT_WAIT_TIMEOUT_MILLIS
-            : ApiRequest.parseUnsigned("timeout_ms", timeout);
+    long timeoutMillis = request.getWaitTimeoutMillis();
     if (condition == null) {
       return CompletableFuture.completedFuture(Responses.createOk(NamedStatus.of(group)));
     }

@@ -47,6 +47,7 @@ final class Router {
     EventRoutes.addRoutes(router);
     DatabaseFileRoutes.addRoutes(router);
     DeviceRoutes.addRoutes(router);
+    AccountRoutes.addRoutes(router);
     return router;
   }
 

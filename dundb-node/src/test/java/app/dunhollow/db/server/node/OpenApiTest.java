@@ -50,6 +50,7 @@ class OpenApiTest extends ApiFixture {
     checkDeviceOperations();
     checkMemberOperations(memberId, created.path("recovery_key").asText());
     checkGroupOperations();
+    checkAccountOperations();
 
     assertThat(calledOperations).containsExactlyElementsOf(document.getOperationNames());
     assertThat(router.getRoutes()).map(Router.Route::toString).hasSameElementsAs(calledOperations);
@@ -233,6 +234,27 @@ class OpenApiTest extends ApiFixture {
     joined.awaitWritable(Duration.ofSeconds(30));
     callOperation("POST", SECOND + "/v1/groups/" + joined.getId() + "/leave", null);
     assertThat(joined.getStatus().state()).isEqualTo(GroupState.REMOVED);
+  }
+
+  private void checkAccountOperations() throws Exception {
+    String key = callOperation("POST", "/v1/account", null).path("account_key").asText();
+    Object code = callOperation("POST", "/v1/account/link-codes", null);
+    callOperation("POST", SECOND + "/v1/account/link", code);
+    assertThat(
+            callOperation("GET", SECOND + "/v1/account?wait=synced&timeout_ms=5000", null)
+                .path("state")
+                .asText())
+        .isEqualTo("ACTIVE");
+    assertThat(
+            callOperation("DELETE", "/v1/account/devices/" + second.getId(), null)
+                .path("removed_device_ids"))
+        .hasToString("[\"" + second.getId() + "\"]");
+    Object newKey = callOperation("PUT", "/v1/account/key", Map.of("account_key", key));
+    sendRequest("PUT", "/v1/account/key", Map.of("account_key", key))
+        .assertError(403, "PERMISSION_DENIED", "not the present key");
+    callOperation("DELETE", SECOND + "/v1/account", null);
+    assertThat(callOperation("POST", SECOND + "/v1/account/restore", newKey).path("state").asText())
+        .isIn("JOINING", "ACTIVE");
   }
 
   private String queryNotes(String path) throws Exception {

@@ -1,0 +1,209 @@
+package app.dunhollow.db.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.AccountState;
+import app.dunhollow.db.Device;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.InvitationInfo;
+import app.dunhollow.db.InvitationOptions;
+import app.dunhollow.db.Role;
+import app.dunhollow.db.error.PermissionDeniedException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a removed member, a replaced key and the thief of a device cannot do. */
+class AccountRemovalTest extends AccountFleet {
+  @Test
+  void removedMembersKeyGetsNothing() {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    Group club = openDevice("friend").createGroup("Club", SCHEMA);
+    String memberId = joinGroup(phone, club, Role.ADMIN).getStatus().memberId();
+    awaitSynced(phone);
+    phone.close();
+    club.awaitCaughtUp(TIMEOUT);
+    club.removeMember(memberId);
+    writeNote(club, "secret");
+
+    GroupStatus status = restoreDevice("restored", key).getGroup(club.getId()).getStatus();
+
+    assertThat(status.state()).isEqualTo(GroupState.REJECTED);
+    assertThat(status.bytesReceived()).isZero();
+    assertThat(status.lastError().message()).contains("new invitation");
+    assertThat(listDeviceIds(club)).hasSize(1);
+  }
+
+  @Test
+  void replacedKeyGetsNothingAndTheNewOneEverything() {
+    Device phone = openDevice("phone");
+    String oldKey = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    Device laptop = linkDevice("laptop", phone);
+    phone.close();
+    writeNote(laptop.createGroup("Forgotten", SCHEMA), "first");
+    laptop.getGroups().stream()
+        .filter(group -> group.getName().equals("Forgotten"))
+        .forEach(group -> group.forget(true));
+
+    String newKey = laptop.getAccount().replaceKey(oldKey);
+    awaitSynced(laptop);
+    laptop.close();
+
+    Device thief = openDevice("thief");
+    thief.getAccount().restore(oldKey);
+    assertThat(thief.getAccount().awaitSynced(TIMEOUT).state()).isEqualTo(AccountState.REJECTED);
+    assertThat(thief.getGroups()).isEmpty();
+    assertThat(restoreDevice("restored", newKey).getGroups())
+        .hasSize(2)
+        .allMatch(group -> readNotes(group).equals(List.of("first")));
+  }
+
+  @Test
+  void oneCallRemovesTheLostPhoneAndItsLinksEverywhereAndItErasesItsCopy() throws Exception {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    Group home = phone.createGroup("Home", SCHEMA);
+    Group club = openDevice("friend").createGroup("Club", SCHEMA);
+    Group joined = joinGroup(phone, club, Role.WRITER);
+    Device accomplice = openDevice("accomplice");
+    accomplice
+        .joinGroup(joined.createInvitation(InvitationOptions.LINK_DEVICE).text())
+        .awaitWritable(TIMEOUT);
+    String accompliceKey = accomplice.getAccount().create();
+    awaitSynced(accomplice);
+    writeNote(home, "first");
+    awaitSynced(phone);
+    String phoneId = phone.getId();
+    phone.close();
+    Device restored = restoreDevice("restored", key);
+    assertThat(restored.getAccount().getStatus().deviceIds()).contains(phoneId, accomplice.getId());
+
+    assertThat(restored.getAccount().removeDevice(phoneId))
+        .containsExactlyInAnyOrder(phoneId, accomplice.getId());
+
+    assertThat(awaitSynced(restored).deviceIds()).containsExactly(restored.getId());
+    for (Group group : restored.getGroups()) {
+      assertThat(listDeviceIds(group)).doesNotContain(phoneId, accomplice.getId());
+      writeNote(group, "second");
+    }
+    restored.close();
+    Device found = openDevice("phone");
+    waitUntil(() -> found.getGroups().isEmpty());
+    assertThat(found.getAccount().getStatus().state()).isEqualTo(AccountState.REMOVED);
+    waitUntil(() -> directory.resolve("phone/groups").toFile().list().length == 0);
+    assertThat(restoreDevice("returning", accompliceKey).getGroups())
+        .allMatch(group -> group.getStatus().state() == GroupState.REJECTED);
+    assertThat(restoreDevice("third", key).getGroups())
+        .hasSize(2)
+        .allMatch(group -> readNotes(group).contains("second"));
+
+    found.getAccount().restore(key);
+    awaitSynced(found);
+    assertThat(found.getGroups()).hasSize(2).allMatch(group -> readNotes(group).contains("second"));
+  }
+
+  @Test
+  void copyOfARemovedPhonesDiskNeitherReadsNorReturns() throws Exception {
+    Device first = openDevice("first");
+    String key = first.getAccount().create();
+    writeNote(first.createGroup("Home", SCHEMA), "first");
+    first.close();
+    Device phone = restoreDevice("phone", key);
+    String phoneId = phone.getId();
+    phone.close();
+    copyDirectory(directory.resolve("phone"), directory.resolve("copy"));
+    Device restored = restoreDevice("restored", key);
+    restored.getAccount().removeDevice(phoneId);
+    Group home = restored.getGroups().get(0);
+    writeNote(home, "second");
+
+    Device copy = openDevice("copy");
+    waitUntil(() -> copy.getAccount().getStatus().state() == AccountState.REMOVED);
+    waitUntil(
+        () ->
+            copy.getGroups().stream()
+                .allMatch(group -> group.getStatus().state() == GroupState.REMOVED));
+
+    assertThatThrownBy(copy.getAccount()::createLinkCode)
+        .isInstanceOf(PermissionDeniedException.class);
+    assertThatThrownBy(() -> copy.getAccount().removeDevice(restored.getId()))
+        .isInstanceOf(PermissionDeniedException.class);
+    awaitSynced(restored);
+    assertThat(listDeviceIds(home)).hasSize(2).doesNotContain(phoneId, copy.getId());
+  }
+
+  @Test
+  void stolenPhoneCannotRemoveALaterRestore() {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    Device restored = restoreDevice("restored", key);
+
+    assertThatThrownBy(() -> phone.getAccount().removeDevice(restored.getId()))
+        .isInstanceOf(PermissionDeniedException.class)
+        .hasMessageContaining("restore the account with its key");
+  }
+
+  @Test
+  void removedDeviceKeepsAGroupWithItsUnsentWrite() throws Exception {
+    Device phone = openDevice("phone");
+    phone.getAccount().create();
+    Group home = phone.createGroup("Home", SCHEMA);
+    writeNote(phone.createGroup("Crew", SCHEMA), "first");
+    Device laptop = linkDevice("laptop", phone);
+    String laptopId = laptop.getId();
+    laptop.close();
+    try (ServerSocket silentProxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        Device offline =
+            openDevice(
+                "laptop",
+                builder -> builder.proxy("socks5://127.0.0.1:" + silentProxy.getLocalPort()))) {
+      offline.getGroup(home.getId()).execute("INSERT INTO notes VALUES ('unsent')");
+    }
+    phone.getAccount().removeDevice(laptopId);
+    awaitSynced(phone);
+
+    Device removed = openDevice("laptop");
+    waitUntil(
+        () ->
+            removed.getGroups().size() == 1
+                && removed.getGroup(home.getId()).getStatus().state() == GroupState.REMOVED);
+    removed.getAccount().awaitSynced(TIMEOUT);
+
+    assertThat(readNotes(removed.getGroup(home.getId()))).containsExactly("unsent");
+  }
+
+  @Test
+  void linkCodeThatARemovedDeviceHasReadIsRevoked() {
+    Device phone = openDevice("phone");
+    phone.getAccount().create();
+    Group club = joinGroup(phone, openDevice("friend").createGroup("Club", SCHEMA), Role.WRITER);
+    Device laptop = linkDevice("laptop", phone);
+    phone.getAccount().createLinkCode();
+
+    phone.getAccount().removeDevice(laptop.getId());
+
+    assertThat(club.getInvitations())
+        .filteredOn(InvitationInfo::linkDevice)
+        .isNotEmpty()
+        .allMatch(link -> link.revoked() || link.useCount() == 1);
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
+  }
+}
