@@ -26,6 +26,8 @@ Only the chosen design was built. The others were rejected by the reasons given,
 
 - The wait for a connected device was twice the session's round-trip estimate. A host that has only answered a reconnect has no sample, and its estimate is the initial 2 s, so an app that was killed right after its sync
   was woken after 4.2 s. Counting such a session as 0 ms woke a connected device at 400 ms of round trip instead. The time from the handshake to the session's confirmation serves both.
+- Only the host at which a device has synced knew that. On real processes, killing that host delayed the next push to the end of the minute, which no test in virtual time had tried.
+  A survey now assumes that the device may have synced until the failure or restart of any owner. That allows one extra push per failure; telling the token's host of each sync would cost a message per reconnect.
 - A deferral that keeps only its latest change is not enough: with a commit every 130 ms, a device at 1.8 s of round trip never has a contact after that change. It also keeps the first.
 
 ## Known gaps

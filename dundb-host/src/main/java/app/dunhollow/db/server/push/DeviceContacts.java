@@ -20,11 +20,18 @@ final class DeviceContacts {
       long startMillis, Map<MachineId, Long> current, Map<MachineId, Long> previous) {}
 
   private final Machine machine;
+  private final long startMillis;
   private volatile Generations generations;
 
   DeviceContacts(Machine machine) {
     this.machine = machine;
-    generations = new Generations(getNowMillis(), new ConcurrentHashMap<>(), Map.of());
+    startMillis = getNowMillis();
+    generations = new Generations(startMillis, new ConcurrentHashMap<>(), Map.of());
+  }
+
+  /** Returns the time before which all contacts are unknown. */
+  long getStartMillis() {
+    return startMillis;
   }
 
   void recordStream(MachineId device) {

@@ -21,6 +21,7 @@ final class GroupSurvey {
 
   private final Map<ByteString, Long> contactMillis = new HashMap<>();
   private final Map<ByteString, Long> timeoutMillis = new HashMap<>();
+  private long gapEndMillis = Long.MIN_VALUE;
 
   /** Returns the value for {@code PushQuery.subscriptions_hash}. */
   static long computeHash(List<PushSubscription> subscriptions) {
@@ -50,6 +51,16 @@ final class GroupSurvey {
   /** Returns the time of the latest contact at any owner, or {@link Long#MIN_VALUE}. */
   long getContactMillis(ByteString device) {
     return contactMillis.getOrDefault(device, Long.MIN_VALUE);
+  }
+
+  /** Records that the contacts of one owner before {@code endMillis} are unknown. */
+  void addGap(long endMillis) {
+    gapEndMillis = Math.max(gapEndMillis, endMillis);
+  }
+
+  /** Returns the latest time at which {@code device} may have synced. */
+  long getPossibleSyncMillis(ByteString device) {
+    return Math.max(gapEndMillis, getContactMillis(device));
   }
 
   /** Returns how long a connected {@code device} may take to acknowledge a change; else 0. */

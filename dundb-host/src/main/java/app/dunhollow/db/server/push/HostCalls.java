@@ -40,11 +40,15 @@ final class HostCalls {
     final List<Consumer<@Nullable Integer>> wakeCallbacks = new ArrayList<>();
   }
 
+  /** The first and the latest survey in a row that a host has not answered. */
+  private record Outage(long startMillis, long endMillis) {}
+
   private final Machine machine;
   private final HostPolicy policy;
   private final SerialExecutor executor;
   private final Map<MachineId, Batch> batches = new HashMap<>();
   private final Map<MachineId, Long> failureMillis = new HashMap<>();
+  private final Map<MachineId, Outage> outages = new HashMap<>();
 
   HostCalls(Machine machine, HostPolicy policy, SerialExecutor executor) {
     this.machine = machine;
@@ -56,6 +60,19 @@ final class HostCalls {
     return !policy.isUnreachable(host)
         && failureMillis.getOrDefault(host, Long.MIN_VALUE)
             < getNowMillis() - FAILURE_MEMORY_MILLIS;
+  }
+
+  /** Records that a survey lacks the report of {@code host}, and returns since when they do. */
+  long recordMissingReport(MachineId host) {
+    long nowMillis = getNowMillis();
+    Outage known = outages.get(host);
+    // The host can have returned and failed again between two surveys.
+    long startMillis =
+        known == null || known.endMillis() < nowMillis - PushOutbox.MIN_INTERVAL_MILLIS
+            ? nowMillis
+            : known.startMillis();
+    outages.put(host, new Outage(startMillis, nowMillis));
+    return startMillis;
   }
 
   void sendQuery(Endpoint host, PushQuery query, Consumer<@Nullable PushReport> callback) {
@@ -93,6 +110,8 @@ final class HostCalls {
   private void completeBatch(Endpoint host, Batch batch, Optional<PushResponse> result) {
     if (result.isEmpty()) {
       failureMillis.put(host.id(), getNowMillis());
+    } else if (result.get().getReportsCount() > 0) {
+      outages.remove(host.id());
     }
     PushResponse response = result.orElse(PushResponse.getDefaultInstance());
     runCallbacks(batch.queryCallbacks, response.getReportsList());

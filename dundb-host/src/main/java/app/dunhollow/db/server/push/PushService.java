@@ -158,7 +158,10 @@ public final class PushService implements MeterBinder {
     GroupId groupId = new GroupId(query.getGroupId());
     List<PushSubscription> subscriptions = store.readSubscriptions(groupId);
     PushReport.Builder report =
-        PushReport.newBuilder().addAllContacts(contacts.listContacts(subscriptions));
+        PushReport.newBuilder()
+            .addAllContacts(contacts.listContacts(subscriptions))
+            .setUptimeMillis(
+                machine.environment().clock().getMonotonicMillis() - contacts.getStartMillis());
     if (GroupSurvey.computeHash(subscriptions) != query.getSubscriptionsHash()) {
       if (listsSubscriptions) {
         report.addAllSubscriptions(subscriptions);

@@ -103,13 +103,20 @@ final class WakePlanner {
             .setSubscriptionsHash(GroupSurvey.computeHash(own))
             .build();
     for (Endpoint owner : policy.getHostList().selectHosts(groupId)) {
-      if (!isSelf(owner) && calls.isAvailable(owner.id())) {
+      if (isSelf(owner)) {
+        survey.addGap(contacts.getStartMillis());
+      } else if (!calls.isAvailable(owner.id())) {
+        survey.addGap(calls.recordMissingReport(owner.id()));
+      } else {
         survey.pendingReportCount++;
         calls.sendQuery(
             owner,
             query,
             report -> {
-              if (report != null) {
+              if (report == null) {
+                survey.addGap(calls.recordMissingReport(owner.id()));
+              } else {
+                survey.addGap(queryMillis - report.getUptimeMillis());
                 survey.otherSubscriptions.addAll(report.getSubscriptionsList());
                 survey.addContacts(report.getContactsList(), queryMillis);
               }
@@ -146,7 +153,6 @@ final class WakePlanner {
     Map<ByteString, Deferral> deferrals = takeDeferrals(groupId);
     for (PushSubscription subscription : subscriptions) {
       ByteString device = subscription.getDeviceId();
-      long contactMillis = survey.getContactMillis(device);
       Deferral known = deferrals.get(device);
       long changeMillis =
           Math.max(
@@ -154,29 +160,30 @@ final class WakePlanner {
               known == null ? Long.MIN_VALUE : known.changeMillis());
       if (subscription.getToken().isEmpty()
           || changeMillis == Long.MIN_VALUE
-          || contactMillis > changeMillis) {
+          || survey.getContactMillis(device) > changeMillis) {
         continue;
       }
+      long syncMillis = survey.getPossibleSyncMillis(device);
       Deferral deferral =
-          known != null && contactMillis <= known.firstChangeMillis()
+          known != null && syncMillis <= known.firstChangeMillis()
               ? new Deferral(known.firstChangeMillis(), changeMillis, known.dueMillis())
               : new Deferral(
                   changeMillis, changeMillis, changeMillis + survey.getTimeoutMillis(device));
       if (nowMillis < deferral.dueMillis()) {
         deferWake(groupId, device, deferral);
       } else {
-        requestWake(groupId, subscription, changeMillis, contactMillis);
+        requestWake(groupId, subscription, changeMillis, syncMillis);
       }
     }
   }
 
   private void requestWake(
-      GroupId groupId, PushSubscription subscription, long changeMillis, long contactMillis) {
+      GroupId groupId, PushSubscription subscription, long changeMillis, long syncMillis) {
     // All groups of a device then meet at one host, which can limit their pushes together.
     GroupId placementKey =
         new GroupId(Hashes.computeHash("dundb/push-host", subscription.getTokenBytes()));
     offerWake(
-        new Wake(subscription.getToken(), changeMillis, contactMillis),
+        new Wake(subscription.getToken(), changeMillis, syncMillis),
         policy.getHostList().selectHosts(placementKey).iterator(),
         delayMillis -> {
           if (delayMillis > 0) {
@@ -276,14 +283,13 @@ final class WakePlanner {
     return machine.environment().clock().getMonotonicMillis();
   }
 
-  private record Wake(String token, long changeMillis, long contactMillis) {
+  private record Wake(String token, long changeMillis, long syncMillis) {
     PushWake toMessage(long nowMillis) {
-      PushWake.Builder wake =
-          PushWake.newBuilder().setToken(token).setChangeAgeMillis(nowMillis - changeMillis);
-      if (contactMillis != Long.MIN_VALUE) {
-        wake.setContactAgeMillis(nowMillis - contactMillis);
-      }
-      return wake.build();
+      return PushWake.newBuilder()
+          .setToken(token)
+          .setChangeAgeMillis(nowMillis - changeMillis)
+          .setContactAgeMillis(nowMillis - syncMillis)
+          .build();
     }
   }
 }

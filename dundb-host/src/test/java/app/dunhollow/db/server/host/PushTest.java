@@ -25,6 +25,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Push through production hosts in virtual time. */
@@ -204,6 +205,27 @@ class PushTest {
     assertThat(tokens).containsExactly(TOKEN);
     tokens.clear();
     writeAndExpect(TOKEN);
+  }
+
+  /** For some of the tokens, the host that remembers the first push survives. */
+  @ParameterizedTest
+  @CsvSource({"a, false", "b, false", "c, false", "a, true", "b, true", "c, true"})
+  void syncAtAHostThatThenFailsStillEndsTheMinute(String token, boolean restarts) {
+    registerToken(phone, token);
+    advanceTime(3_000);
+    stopDevice(phone);
+    writeAndExpect(token);
+    syncPhone();
+    advanceTime(5_000);
+
+    owners.get(0).kill();
+    if (restarts) {
+      owners.get(0).start();
+    }
+    advanceTime(10_000);
+
+    writeAndExpect(token);
+    writeAndExpect();
   }
 
   @Test
