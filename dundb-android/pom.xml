@@ -8,12 +8,14 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>dundb-android</artifactId>
-  <description>The client for Android, with its native libraries and R8 rules.</description>
+  <description>The client for Android, with its native libraries, R8 rules and background sync.</description>
 
   <properties>
     <!-- A second build would otherwise embed the dependencies in the first build's result. -->
     <maven.jar.forceCreation>true</maven.jar.forceCreation>
     <baseline.profile>${project.build.directory}/baseline-prof.txt</baseline.profile>
+    <aar.directory>${project.build.directory}/aar</aar.directory>
+    <robolectric.directory>${project.build.directory}/robolectric</robolectric.directory>
     <!-- R8's own assertions are slow. -->
     <enableAssertions>false</enableAssertions>
   </properties>
@@ -43,6 +45,40 @@
       <type>aar</type>
       <scope>provided</scope>
     </dependency>
+    <!-- Android 15's framework, to which Robolectric's shadows refer. The tests also run on API level 26. -->
+    <dependency>
+      <groupId>org.robolectric</groupId>
+      <artifactId>android-all</artifactId>
+      <version>15-robolectric-14663667-2</version>
+      <scope>provided</scope>
+    </dependency>
+    <!-- Only an app that uses AndroidSync needs it. -->
+    <dependency>
+      <groupId>androidx.work</groupId>
+      <artifactId>work-runtime</artifactId>
+      <version>2.10.1</version>
+      <type>aar</type>
+      <scope>provided</scope>
+    </dependency>
+    <!-- Only Gradle finds these annotations of WorkManager by itself. -->
+    <dependency>
+      <groupId>androidx.annotation</groupId>
+      <artifactId>annotation-jvm</artifactId>
+      <version>1.6.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.robolectric</groupId>
+      <artifactId>robolectric</artifactId>
+      <version>4.18.1</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- Robolectric's runner is one of JUnit 4. -->
+    <dependency>
+      <groupId>org.junit.vintage</groupId>
+      <artifactId>junit-vintage-engine</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.android.tools</groupId>
       <artifactId>r8</artifactId>
@@ -53,11 +89,79 @@
 
   <build>
     <plugins>
-      <!-- The Android Gradle plugin packages the files under lib/ABI of a jar as native libraries. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <version>3.8.1</version>
+        <executions>
+          <!-- Android 8 and 14, which Robolectric would otherwise download without Maven's settings. -->
+          <execution>
+            <id>copy-android-versions</id>
+            <phase>pre-integration-test</phase>
+            <goals><goal>copy</goal></goals>
+            <configuration>
+              <skip>${skipTests}</skip>
+              <outputDirectory>${robolectric.directory}</outputDirectory>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.robolectric</groupId>
+                  <artifactId>android-all-instrumented</artifactId>
+                  <version>8.0.0_r4-robolectric-r1-i7</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.robolectric</groupId>
+                  <artifactId>android-all-instrumented</artifactId>
+                  <version>14-robolectric-10818077-i7</version>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <!-- The default class path lacks WorkManager's extracted classes. -->
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <configuration><additionalOptions>-classpath '${javadoc.classpath}'</additionalOptions></configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration><excludes><exclude>androidx/**</exclude></excludes></configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-antrun-plugin</artifactId>
         <version>3.1.0</version>
         <executions>
+          <!-- Maven puts no AAR on a class path. -->
+          <execution>
+            <id>extract-aar-classes</id>
+            <phase>process-resources</phase>
+            <goals><goal>run</goal></goals>
+            <configuration>
+              <exportAntProperties>true</exportAntProperties>
+              <target>
+                <pathconvert property="javadoc.classpath" refid="maven.compile.classpath" dirsep="/"/>
+                <macrodef name="extract">
+                  <attribute name="aar"/>
+                  <attribute name="dest" default="${project.build.testOutputDirectory}"/>
+                  <sequential>
+                    <unzip src="@{aar}" dest="${aar.directory}"><patternset includes="classes.jar"/></unzip>
+                    <unzip src="${aar.directory}/classes.jar" dest="@{dest}"><patternset includes="androidx/**"/></unzip>
+                  </sequential>
+                </macrodef>
+                <extract aar="${androidx.work:work-runtime:aar}" dest="${project.build.outputDirectory}"/>
+                <extract aar="${androidx.arch.core:core-runtime:aar}"/>
+                <extract aar="${androidx.core:core:aar}"/>
+                <extract aar="${androidx.lifecycle:lifecycle-livedata-core:aar}"/>
+                <extract aar="${androidx.room:room-ktx:aar}"/>
+                <extract aar="${androidx.room:room-runtime:aar}"/>
+                <extract aar="${androidx.sqlite:sqlite:aar}"/>
+                <extract aar="${androidx.sqlite:sqlite-framework:aar}"/>
+                <extract aar="${androidx.test:monitor:aar}"/>
+                <extract aar="${androidx.test.espresso:espresso-idling-resource:aar}"/>
+                <extract aar="${androidx.tracing:tracing:aar}"/>
+              </target>
+            </configuration>
+          </execution>
+          <!-- The Android Gradle plugin packages the files under lib/ABI of a jar as native libraries. -->
           <execution>
             <phase>prepare-package</phase>
             <goals><goal>run</goal></goals>
@@ -138,6 +242,8 @@
             <configuration>
               <systemPropertyVariables>
                 <android.jar>${project.build.directory}/${project.build.finalName}.jar</android.jar>
+                <robolectric.offline>true</robolectric.offline>
+                <robolectric.dependency.dir>${robolectric.directory}</robolectric.dependency.dir>
               </systemPropertyVariables>
             </configuration>
           </execution>
