@@ -10,12 +10,16 @@ import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.command.ServerCommand;
 import app.dunhollow.db.server.node.ApiServer;
 import app.dunhollow.db.server.node.ApiToken;
+import app.dunhollow.db.server.node.CorsPolicy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code dundb node}: one device as a daemon. */
 @Command(name = "node", description = "Run one device with the HTTP API and the inspector page.")
@@ -24,9 +28,17 @@ public final class NodeCommand extends ServerCommand {
   @Mixin private final HttpOption http = new HttpOption();
   @Mixin private final NetworkOptions network = new NetworkOptions();
 
+  @Option(
+      names = "--cors-origin",
+      paramLabel = "ORIGIN",
+      description =
+          "Let pages of this origin, such as https://app.example.org, call the API with the token. Repeatable.")
+  private List<String> corsOrigins = new ArrayList<>();
+
   @Override
   protected String start() throws IOException {
     InetSocketAddress address = http.parseAddress();
+    CorsPolicy cors = new CorsPolicy(corsOrigins);
     Path directory = dataDirectory.getPath();
     if (network.listensOnAllInterfaces()) {
       LinuxDatagramSocket.install();
@@ -38,7 +50,8 @@ public final class NodeCommand extends ServerCommand {
                 address,
                 HttpThreads.createEventLoops(),
                 ApiToken.loadOrCreate(directory),
-                Map.of("", device)));
+                Map.of("", device),
+                cors));
     server.startWarmUp();
     closeOnStop(new ApiUrlFile(directory, server.getLocalUrl()));
     return "http=%s device=%s addresses=%s"

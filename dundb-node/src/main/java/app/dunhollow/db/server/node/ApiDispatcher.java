@@ -28,8 +28,11 @@ final class ApiDispatcher implements RequestHandler {
   private final Map<String, Device> devicesByPrefix;
   private final ApiToken token;
   private final WorkerPools pools;
+  private final CorsPolicy cors;
 
-  ApiDispatcher(Map<String, Device> devicesByPrefix, ApiToken token, WorkerPools pools) {
+  ApiDispatcher(
+      Map<String, Device> devicesByPrefix, ApiToken token, WorkerPools pools, CorsPolicy cors) {
+    this.cors = cors;
     this.devicesByPrefix = Map.copyOf(devicesByPrefix);
     this.token = token;
     this.pools = pools;
@@ -37,6 +40,10 @@ final class ApiDispatcher implements RequestHandler {
 
   @Override
   public @Nullable Response authenticateRequest(HttpRequest head) {
+    Response preflight = cors.answerPreflight(head);
+    if (preflight != null) {
+      return preflight;
+    }
     boolean accepted =
         token.acceptsHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))
             || findAsset(head) != null;
@@ -60,6 +67,11 @@ final class ApiDispatcher implements RequestHandler {
     } catch (DunDbException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  @Override
+  public void addHeaders(HttpRequest head, Response response) {
+    cors.addHeaders(head, response);
   }
 
   @Override

@@ -30,7 +30,8 @@ public final class ApiServer implements AutoCloseable {
             new DefaultThreadFactory(NETWORK_THREAD_NAME, true),
             NioIoHandler.newFactory()),
         token,
-        devicesByPrefix);
+        devicesByPrefix,
+        CorsPolicy.NONE);
   }
 
   /**
@@ -45,9 +46,11 @@ public final class ApiServer implements AutoCloseable {
       InetSocketAddress address,
       EventLoopGroup threads,
       ApiToken token,
-      Map<String, Device> devicesByPrefix) {
+      Map<String, Device> devicesByPrefix,
+      CorsPolicy cors) {
     this.token = token;
-    server = new HttpServer(address, threads, new ApiDispatcher(devicesByPrefix, token, pools));
+    server =
+        new HttpServer(address, threads, new ApiDispatcher(devicesByPrefix, token, pools, cors));
   }
 
   /** Returns the bound {@code host:port}. */

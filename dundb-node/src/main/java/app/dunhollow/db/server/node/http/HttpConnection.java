@@ -216,6 +216,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void sendResponse(Exchange exchange, Response response, State nextState) {
     state = State.RESPONDING;
+    handler.addHeaders(exchange.head, response);
     if (response.stream != null) {
       exchange.finished.thenRun(response.stream::close).exceptionally(this::abortConnection);
     }

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The application behind an {@link HttpServer}. Called on network threads, so it never blocks. */
 public interface RequestHandler {
-  /** Returns the response that refuses a request before its body is buffered, or null. */
+  /**
+   * Returns the response that answers or refuses a request before its body is buffered, or null.
+   */
   @Nullable Response authenticateRequest(HttpRequest head);
 
   /**
@@ -17,6 +19,9 @@ public interface RequestHandler {
    */
   CompletableFuture<Response> handleRequest(
       HttpRequest head, InputStream body, CompletableFuture<Void> finished);
+
+  /** Adds the headers that depend on {@code head} to any response, just before it is sent. */
+  default void addHeaders(HttpRequest head, Response response) {}
 
   /** Returns the response to a request that the server or the application failed to serve. */
   Response createErrorResponse(Throwable failure);
