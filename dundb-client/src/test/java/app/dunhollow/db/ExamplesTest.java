@@ -3,17 +3,22 @@ package app.dunhollow.db;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compiles and runs the programs of the tutorial and of the examples directory. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -33,11 +38,12 @@ class ExamplesTest {
   @Test
   void tutorialPrintsItsDocumentedOutput() throws Exception {
     String page = Files.readString(REPOSITORY.resolve("docs/tutorial.md"));
-    Path source = Files.writeString(directory.resolve("Tutorial.java"), findBlock(page, "java"));
+    Path source =
+        Files.writeString(directory.resolve("Tutorial.java"), findBlocks(page, "java").get(0));
 
     Process process = startProgram(source.toString());
 
-    assertThat(process.getInputStream()).hasContent(findBlock(page, "text"));
+    assertThat(process.getInputStream()).hasContent(findBlocks(page, "text").get(0));
     assertThat(process.waitFor()).isZero();
   }
 
@@ -58,6 +64,32 @@ class ExamplesTest {
     assertThat(readUntil(bob, "Found: ")).isEqualTo("Cook");
     sendLine(bob, "done Cook");
     assertThat(readUntil(alice, "To do: ")).isEqualTo("Sweep");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"README.md", "docs/joining.md", "docs/syncing.md"})
+  void codeBlocksCompile(String path) throws IOException {
+    List<String> blocks = findBlocks(Files.readString(REPOSITORY.resolve(path)), "java");
+    String text =
+        """
+        import app.dunhollow.db.*;
+        import java.nio.file.Path;
+        import java.time.Duration;
+        import java.util.List;
+        abstract class Blocks {
+          abstract void show(Object value);
+          void run(Device device, Group group, String invitation, String memberId) {{ %s }}
+        }
+        """
+            .formatted(String.join("} {", blocks));
+    Path source = Files.writeString(directory.resolve("Blocks.java"), text);
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+
+    int exitCode =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, "-proc:none", source.toString());
+
+    assertThat(exitCode).as(errors.toString(StandardCharsets.UTF_8)).isZero();
   }
 
   private Process startProgram(String... arguments) throws IOException {
@@ -81,9 +113,11 @@ class ExamplesTest {
         .substring(prefix.length());
   }
 
-  private static String findBlock(String page, String language) {
-    Matcher block = Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL).matcher(page);
-    assertThat(block.find()).isTrue();
-    return block.group(1);
+  private static List<String> findBlocks(String page, String language) {
+    Matcher matcher =
+        Pattern.compile("```" + language + "\n(.*?)```", Pattern.DOTALL).matcher(page);
+    List<String> blocks = matcher.results().map(block -> block.group(1)).toList();
+    assertThat(blocks).isNotEmpty();
+    return blocks;
   }
 }
