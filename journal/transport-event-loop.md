@@ -87,7 +87,7 @@ With only 3,300 connections per host, an idle one costs 31-34 µs a second, agai
 | AES-GCM | 8 | Sending; receiving | 8; 3 |
 | The session's logic, mostly at its first access to each object | About 30 | Sleeping and polling; garbage collection | 6; 3 |
 
-[Resumption](session-resumption.md) and [heartbeats](heartbeats.md) came next.
+[Resumption](transport-resumption.md) and [heartbeats](heartbeats.md) came next.
 
 ## Overload
 
