@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamedMigrationTest extends TwoDeviceFixture {
 
@@ -104,7 +103,6 @@ class NamedMigrationTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A result does not depend on the other rows of its table")
   void insertOrIgnoreSkipsTheUniqueValueOfAnEarlierRow() {
     executeSynced(
         "CREATE TABLE tags (id INTEGER PRIMARY KEY, name TEXT UNIQUE); INSERT INTO tags (name) VALUES ('pets')");
@@ -113,15 +111,68 @@ class NamedMigrationTest extends TwoDeviceFixture {
     assertMigratedRows("SELECT name FROM tags", "[[pets]]");
   }
 
-  @Test
-  @ExpectedToFail("A derived key depends on the bytes of the values, not on their collation")
-  void distinctUsesTheCollation() {
-    first.execute("INSERT INTO tasks (id, tag) VALUES ('bird', 'Pets')");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "id TEXT PRIMARY KEY, name TEXT UNIQUE, size) | id, name, size | id, tag, minutes | [[2], [3], [7]]",
+        "id INTEGER PRIMARY KEY, name, size); CREATE UNIQUE INDEX names ON t (lower(name)) | name, size | tag, minutes | [[2], [7]]",
+        "name, size, code AS (upper(name)) UNIQUE) | name, size | tag, minutes | [[2], [7]]",
+        "name, size); CREATE UNIQUE INDEX names ON t (name) WHERE size < 3 | name, size | tag, minutes | [[2], [3], [6], [7]]",
+        "name UNIQUE, size, is_long UNIQUE) | name, size, is_long | tag, minutes, minutes > 2 | [[2], [3]]",
+        "name, size CHECK (size BETWEEN 3 AND 6)) | name, size | tag, minutes | [[3], [6]]",
+        "size, bound DEFAULT 4, CHECK (size < bound)) | size | minutes | [[2], [3]]",
+        "size, half AS (size / 2) CHECK (half = 3)) | size | minutes | [[6], [7]]",
+        "id INTEGER PRIMARY KEY, size INTEGER) STRICT | size | iif(minutes > 3, tag, minutes) | [[2], [3]]"
+      })
+  void insertOrIgnoreObservesEveryConstraint(
+      String definition, String columns, String results, String expectedSizes) {
+    first.execute("INSERT INTO tasks (id, tag, minutes) VALUES ('eel', 'Pets', 3)");
     first.migrate(
         "2",
-        "CREATE TABLE tags (name); INSERT INTO tags SELECT DISTINCT tag COLLATE NOCASE FROM tasks");
+        "CREATE TABLE t (%s; INSERT OR IGNORE INTO t (%s) SELECT %s FROM tasks"
+            .formatted(definition, columns, results));
+    second.execute(
+        "INSERT INTO tasks (id, tag, minutes) VALUES ('dog', 'pets', 6), ('park', 'walk', 7)");
 
-    assertMigratedRows("SELECT lower(name) FROM tags", "[[pets]]");
+    assertMigratedRows("SELECT size FROM t ORDER BY size", expectedSizes);
+    assertThat(listConflicts(first)).isEmpty();
+  }
+
+  @Test
+  void defaultRowsSkipTheUniqueValuesOfEarlierRows() {
+    executeSynced(
+        "CREATE TABLE tags (id INTEGER PRIMARY KEY, name TEXT UNIQUE); INSERT INTO tags (name) VALUES ('pets')");
+    String script = "INSERT OR IGNORE INTO tags (name) VALUES ('pets'), ('walk'), ('walk')";
+    first.migrate("2", script);
+    second.migrate("2", script);
+
+    assertMigratedRows("SELECT name FROM tags ORDER BY name", "[[pets], [walk]]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT DISTINCT tag FROM tasks | 3",
+        "SELECT DISTINCT tag COLLATE NOCASE FROM tasks | 2",
+        "SELECT DISTINCT tag COLLATE RTRIM FROM tasks | 2",
+        "SELECT DISTINCT label FROM tasks | 2",
+        "SELECT DISTINCT label COLLATE BINARY FROM tasks | 3",
+        "SELECT label FROM tasks UNION SELECT upper(tag) FROM tasks | 2",
+        "SELECT DISTINCT iif(minutes, 2, 2.0) FROM tasks | 1"
+      })
+  void distinctUsesTheCollation(String query, int expectedCount) {
+    first.execute("INSERT INTO tasks (id, tag) VALUES ('bird', 'Pets')");
+    String script =
+        "ALTER TABLE tasks ADD label COLLATE NOCASE; UPDATE tasks SET label = tag; CREATE TABLE tags (name); INSERT INTO tags "
+            + query;
+    first.migrate("2", script);
+    second.execute("INSERT INTO tasks (id, tag) VALUES ('dog', 'pets ')");
+    second.migrate("2", script);
+
+    assertMigratedRows("SELECT count(*) FROM tags", "[[" + expectedCount + "]]");
   }
 
   @Test
@@ -414,6 +465,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
         "REPLACE INTO t (name) SELECT tag FROM tasks | replace rows",
         "INSERT INTO tasks (id) SELECT tag FROM tasks | into that table",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t (name, at DEFAULT CURRENT_TIMESTAMP); INSERT INTO t (name) SELECT tag FROM tasks | which is no constant",
+        "CREATE TABLE u (name TEXT PRIMARY KEY); INSERT INTO u SELECT DISTINCT tag COLLATE NOCASE FROM tasks | such as lower(value)",
         "CREATE LOCAL TABLE drafts (body) | local object",
         "SELECT 1 | return rows"
       })

@@ -1,9 +1,18 @@
 package app.dunhollow.db.tables;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conversion in place, on two devices whose apps have different migrations. */
@@ -43,7 +52,6 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A statement's rule is identified by the migration's name and its index")
   void reorderedStatementsConvertOnce() {
     first.migrate("units", TO_SECONDS + SCALE_POINTS);
     second.migrate("units", SCALE_POINTS + TO_SECONDS);
@@ -51,8 +59,91 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertFirstRows("SELECT duration, points FROM tasks", "[[60, 10]]");
   }
 
+  /** Each digit is the index of a data statement; the result must be that of one whole run. */
+  @ParameterizedTest
+  @CsvSource({
+    "01, 10", "12, 2", "23, 32", "23, 423", "42, 2", "0, 50", "05, 50", "1, 6", "01, 6", "2, 7"
+  })
+  void runsWithDifferentStatementsGiveTheResultOfOne(String firstIndexes, String secondIndexes) {
+    List<String> statements =
+        List.of(
+            TO_SECONDS,
+            SCALE_POINTS,
+            "INSERT INTO log (note) SELECT id FROM tasks WHERE id = 'cat';",
+            "INSERT INTO log (note) SELECT 'all' FROM tasks;",
+            "INSERT INTO log (note) SELECT 'other' FROM tasks WHERE id <> 'cat';",
+            "UPDATE tasks SET duration = duration + 1;",
+            "UPDATE tasks SET points = points * 10, duration = duration * 60;",
+            "INSERT INTO log (note) SELECT upper(id) FROM tasks;");
+    executeSynced("CREATE TABLE log (note); INSERT INTO tasks VALUES ('dog', 2, 2)");
+    String sql =
+        "SELECT duration, points, (SELECT group_concat(note ORDER BY note) FROM log) FROM tasks ORDER BY id";
+    List<String> resultsOfOneRun = new ArrayList<>();
+    for (TestDevice device : List.of(first, second)) {
+      String indexes = device == first ? firstIndexes : secondIndexes;
+      device.migrate(
+          "2", indexes.chars().mapToObj(digit -> statements.get(digit - '0')).collect(joining()));
+      resultsOfOneRun.add(device.query(sql));
+    }
+    exchangeAndMigrate();
+
+    assertThat(first.query(sql)).isIn(resultsOfOneRun).isEqualTo(second.query(sql));
+  }
+
+  /** Three app versions increment and reset one counter, which two migrations convert. */
+  @ParameterizedTest
+  @MethodSource(Seeds.SOURCE)
+  void incrementCountsUnlessAResetSawIt(long seed) {
+    Random random = new Random(seed);
+    List<TestDevice> devices = List.of(first, second);
+    int[] versions = new int[2];
+    int[] factors = {30, 3, 1};
+    // By device: the increments that it holds, each as its amount, app version and index.
+    List<Set<List<Integer>>> held = List.of(new HashSet<>(), new HashSet<>());
+    held.forEach(increments -> increments.add(List.of(30, 0, -1)));
+    Set<List<Integer>> cancelled = new HashSet<>();
+    for (int step = 0; step < 14; step++) {
+      int index = random.nextInt(2);
+      TestDevice device = devices.get(index);
+      clock.wallMillis += 5_000;
+      int action = random.nextInt(7);
+      if (action == 0 && versions[index] < 2) {
+        versions[index]++;
+        device.migrate(
+            "points-" + versions[index],
+            "UPDATE tasks SET points = points * " + (versions[index] == 1 ? 10 : 3));
+        ensureSchema(device, TASKS);
+      } else if (action == 1) {
+        exchangeAndMigrate();
+        held.get(0).addAll(held.get(1));
+        held.get(1).addAll(held.get(0));
+      } else if (action == 2 && !device.query("SELECT points FROM tasks").equals("[[0]]")) {
+        device.execute(RESET_POINTS);
+        held.get(index).stream()
+            .filter(increment -> increment.get(1) <= versions[index])
+            .forEach(cancelled::add);
+      } else {
+        int amount = 1 + random.nextInt(9);
+        device.execute("UPDATE tasks SET points = points + " + amount);
+        held.get(index).add(List.of(amount * factors[versions[index]], versions[index], step));
+      }
+    }
+    first.migrate("points-1", SCALE_POINTS);
+    first.migrate("points-2", "UPDATE tasks SET points = points * 3");
+
+    assertFirstRows(
+        "SELECT points FROM tasks",
+        "[[%d]]"
+            .formatted(
+                held.stream()
+                    .flatMap(Set::stream)
+                    .distinct()
+                    .filter(increment -> !cancelled.contains(increment))
+                    .mapToInt(increment -> increment.get(0))
+                    .sum()));
+  }
+
   @Test
-  @ExpectedToFail("The older version's reset is converted like a decrement")
   void resetsOfBothVersionsCancelOnce() {
     first.migrate("points", SCALE_POINTS);
     first.execute(RESET_POINTS);
@@ -62,7 +153,6 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("Each reset cancels only its own device's result of the conversion")
   void resetsAfterTwoRunsCancelEveryIncrement() {
     first.execute("UPDATE tasks SET points = points + 1");
     first.migrate("points", SCALE_POINTS);

@@ -57,6 +57,9 @@ final class NamedMigrationRunner {
   /** The source of each copy whose rebuild has not ended, by that copy. */
   private final Map<ByteString, ByteString> copySourceIds = new HashMap<>();
 
+  /** The number of INSERT and DELETE rules, by the ids of their source and target. */
+  private final Map<List<ByteString>, Integer> ruleCounts = new HashMap<>();
+
   private int stepCount;
   private boolean hasDeleteRule;
 
@@ -353,13 +356,19 @@ final class NamedMigrationRunner {
         stepCount + 1L,
         MigrationStage.MAX_STEP + 1L);
     return new RuleFactory(
-        store.getCatalog(),
-        RowRule.createId(name, stepCount),
-        MigrationStage.forStep(ordinal, stepCount));
+        store.getCatalog(), this::assignRuleId, MigrationStage.forStep(ordinal, stepCount));
+  }
+
+  /** The id does not depend on the statement's index, which an app version may have changed. */
+  private ByteString assignRuleId(ByteString sourceId, ByteString targetId) {
+    int count = ruleCounts.merge(List.of(sourceId, targetId), 1, Integer::sum);
+    return RowRule.createId(name, sourceId, targetId, count - 1);
   }
 
   private void addRecord(int step, @Nullable RowRule rule) {
     schema.editSchema(
-        editor -> editor.addMigrationRecord(new MigrationRecord(name, ordinal, step, rule)));
+        editor ->
+            editor.addMigrationRecord(
+                new MigrationRecord(versions.getAuthor(), name, ordinal, step, rule)));
   }
 }

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -218,6 +219,7 @@ final class PendingRow {
           versions.getSessions().assignSessionId(version),
           amounts,
           resetValues,
+          column -> observer == null ? Set.of() : observer.listCounterSources(column),
           cells);
     }
     table.getAliases().addAliasCells(cells);
@@ -308,6 +310,7 @@ final class PendingRow {
       long sessionId,
       Map<String, Long> amounts,
       Map<String, Long> resetValues,
+      Function<String, Set<String>> listSources,
       Map<String, Cell> cells) {
     Map<String, Long> cancelledValues = new HashMap<>(resetValues);
     if (target.base().hasOwnAnchor()) {
@@ -316,7 +319,8 @@ final class PendingRow {
     cells.put(
         Increments.COLUMN_ID,
         requireNonNull(
-            Increments.createCell(target, version, sessionId, amounts, cancelledValues)));
+            Increments.createCell(
+                target, version, sessionId, amounts, cancelledValues, listSources)));
     resetValues.forEach(
         (column, assignedValue) -> {
           RowState merged = target.merge(new RowState(Base.NONE, cells));

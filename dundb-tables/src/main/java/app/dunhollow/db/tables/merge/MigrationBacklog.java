@@ -241,7 +241,10 @@ public final class MigrationBacklog {
                     .addAll(RuleInputs.listTargetKeys(former));
               }
             }
-            if (before.cells().containsKey(markColumnId) && hasCounterResult(change, rule)) {
+            // Of two concurrent totals, the merge can keep the one from the older inputs.
+            if (rule.kind() == ParsedStatement.Kind.UPDATE
+                && before.cells().containsKey(markColumnId)
+                && Increments.affectsResults(change.cells().get(Increments.COLUMN_ID))) {
               formerKeys.putIfAbsent(rule.id(), new LinkedHashSet<>());
             }
           });
@@ -356,10 +359,9 @@ public final class MigrationBacklog {
           && mark.version().salt() != incomingMark.version().salt();
     }
 
-    /** Of two concurrent totals, the merge can keep the one from the older inputs. */
-    private static boolean hasCounterResult(RowState change, RowRule rule) {
-      Cell increments = change.cells().get(Increments.COLUMN_ID);
-      return increments != null && MigrationStage.getStage(increments.version()) == rule.stage();
+    /** See {@link NamedMigrations#listCounterSources}. */
+    public Set<String> listCounterSources(String storedId) {
+      return migrations.listCounterSources(table.getId(), storedId);
     }
 
     private List<ByteString> listPendingKeys() {

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * if its author did not know the rule's migration; only such an input changes a result.
  *
  * <p>A rule's <em>mark</em> is a cell of the source row with the version of its results. That
- * version follows the latest earlier input, and its salt has a hash of all of them.
+ * version follows the latest earlier input, and its salt has a hash of all of them and of the
+ * statement. So the results of a run with another statement count as outdated.
  */
 public final class RuleInputs {
 
@@ -48,6 +49,7 @@ public final class RuleInputs {
     this.rule = rule;
     this.state = state;
     mark = findMark(state, markColumnId);
+    hash = rule.sql().hashCode();
     findWritesOfReplacedColumns();
     RetainedRow restored = isEarlier(state.base().version()) ? null : RetainedRow.find(state);
     insertVersion = restored == null ? state.base().version() : restored.baseVersion();

@@ -16,6 +16,7 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.storage.TableRows;
+import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the changes with which an UPDATE of a named migration fills its columns of one row. */
@@ -34,16 +36,22 @@ final class ColumnResults {
   private final CatalogTable table;
   private final TableRows rows;
   private final RuleEvaluator evaluator;
+  private final CounterResets resets;
   private final MachineId author;
   private final String markColumnId;
 
-  /** {@code table} is the group's definition of the table of {@code rows}. */
+  /** {@code table} is the group's definition of the rule's source. */
   ColumnResults(
-      RowRule rule, CatalogTable table, TableRows rows, RuleEvaluator evaluator, MachineId author) {
+      RowRule rule,
+      CatalogTable table,
+      TableStore store,
+      Function<RowRule, RuleEvaluator> getEvaluator,
+      MachineId author) {
     this.rule = rule;
     this.table = table;
-    this.rows = rows;
-    this.evaluator = evaluator;
+    rows = store.getRows(table.getId());
+    evaluator = getEvaluator.apply(rule);
+    resets = new CounterResets(store.getCatalog().getMigrations(), table.getId(), getEvaluator);
     this.author = author;
     markColumnId = rule.createMarkColumnId();
   }
@@ -75,7 +83,10 @@ final class ColumnResults {
       Object value = values.next();
       Column column = requireNonNull(rule.target().findColumn(output.getKey()));
       if (column.isCounter()) {
-        long amount = toCount(value) - findInitialCount(key, state, inputs, column, outputIndex);
+        long amount =
+            resets.isReset(state, output.getValue())
+                ? resets.computeTotal(key, state, output.getValue())
+                : toCount(value) - findInitialCount(key, state, inputs, column, outputIndex);
         increments = increments.merge(createTotal(state, output.getValue(), amount, version));
       } else if (isPending && !hasLaterEdit(state, inputs, column, output.getValue())) {
         cells.put(output.getValue(), new Cell(version, value));
@@ -98,10 +109,12 @@ final class ColumnResults {
   /** Returns whether an app has written the output after the inputs that may replace it. */
   private boolean hasLaterEdit(RowState state, RuleInputs inputs, Column column, String storedId) {
     Cell cell = state.findVisibleCell(storedId);
+    Cell mark = inputs.getMark();
     if (cell == null
         || (state.cells().containsKey(storedId)
-            && MigrationStage.getStage(cell.version()) <= rule.stage()
-            && MigrationStage.isResult(cell.version()))) {
+            && MigrationStage.isResult(cell.version())
+            && (MigrationStage.getStage(cell.version()) <= rule.stage()
+                || (mark != null && mark.version().equals(cell.version()))))) {
       return false;
     }
     // An app that does not know the column inserts its default.
@@ -146,17 +159,12 @@ final class ColumnResults {
 
   /**
    * A counter's result is the total of a session that all devices share. So increments add to it,
-   * and a reset cancels only the part that its author saw.
+   * and a reset cancels only the part that its author saw; see {@link CounterResets}.
    */
   private RowState createTotal(RowState state, String storedId, long amount, Version version) {
     Increments.SessionTotal slot =
         new Increments.SessionTotal(
-            state.base().anchor(),
-            version,
-            storedId,
-            rule.id().asReadOnlyByteBuffer().getLong(),
-            0,
-            0);
+            state.base().anchor(), version, storedId, Increments.RESULT_SESSION_ID, 0, 0);
     Increments.SessionTotal held =
         Increments.listTotals(state.cells().get(Increments.COLUMN_ID)).stream()
             .filter(slot::hasSlotOf)
@@ -176,7 +184,7 @@ final class ColumnResults {
     return results.get(0);
   }
 
-  private static long toCount(@Nullable Object value) {
+  static long toCount(@Nullable Object value) {
     if (value instanceof Long count) {
       return count;
     }

@@ -222,12 +222,7 @@ final class DeleteReverter {
       }
       RuleInputs inputs = new RuleInputs(rule, rule.createMarkColumnId(), table, converted);
       ColumnResults results =
-          new ColumnResults(
-              rule,
-              table,
-              store.getRows(table.getId()),
-              getEvaluator.apply(rule),
-              RetainedRow.AUTHOR);
+          new ColumnResults(rule, table, store, getEvaluator, RetainedRow.AUTHOR);
       for (RowUpdate update : results.listUpdates(key, converted, inputs)) {
         converted = converted.merge(update.change());
       }

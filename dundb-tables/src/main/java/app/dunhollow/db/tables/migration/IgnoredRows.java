@@ -1,13 +1,14 @@
 package app.dunhollow.db.tables.migration;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.Definition;
+import app.dunhollow.db.tables.schema.GeneratedColumn;
+import app.dunhollow.db.tables.schema.SchemaStatement;
 import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.schema.UniqueKey;
+import app.dunhollow.db.tables.sql.IndexTerms;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.TokenStream;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which results an INSERT with OR IGNORE or DO NOTHING skips. The target of its rule keeps
- * the constraints for that: NOT NULL, and a UNIQUE whose values then determine the derived key.
+ * the constraints for that: NOT NULL and CHECK, and a UNIQUE whose values then determine the
+ * derived key. {@link UniqueLookup} finds the conflicts with other rows.
  */
 final class IgnoredRows {
 
@@ -57,72 +59,111 @@ final class IgnoredRows {
     return Map.of();
   }
 
-  /** Returns {@code target} with UNIQUE over the columns of {@code collations}, and NOT NULL. */
+  /**
+   * Returns NOT NULL of {@code listedIds} and each CHECK of {@code table}, except those that read
+   * an omitted key, whose value derives from the result.
+   */
+  static List<TableConstraint> listChecks(Definition.Table table, Set<String> listedIds) {
+    List<TableConstraint> checks =
+        new ArrayList<>(table.listConstraints(TableConstraint.Kind.CHECK));
+    for (Column column : table.columns()) {
+      List<String> bodies = new ArrayList<>(column.checks());
+      if (column.notNull()
+          && !table.keyIds().contains(column.id())
+          && (listedIds.contains(column.id()) || column.isGenerated())) {
+        bodies.add("(" + Names.quote(column.name()) + " NOTNULL)");
+      }
+      bodies.forEach(
+          body ->
+              checks.add(
+                  new TableConstraint(
+                      TableConstraint.Kind.CHECK, List.of(column.id()), body, "abort")));
+    }
+    checks.removeIf(
+        check ->
+            GeneratedColumn.addInputs(table, check.columnIds()).stream()
+                .anyMatch(id -> table.keyIds().contains(id) && !listedIds.contains(id)));
+    return checks;
+  }
+
+  /**
+   * Returns {@code target} with UNIQUE over the columns of {@code collations}, and {@code checks}.
+   */
   static Definition.Table addConstraints(
-      Definition.Table target, Map<String, String> collations, Set<String> notNullIds) {
-    List<Column> columns = new ArrayList<>(target.columns());
-    columns.replaceAll(
-        column ->
-            new Column(
-                column.name(),
-                column.id(),
-                column.type(),
-                column.affinity(),
-                collations.getOrDefault(column.id(), column.collation()),
-                column.defaultSql(),
-                column.constantDefault(),
-                notNullIds.contains(column.id()),
-                column.checks(),
-                column.generator()));
-    List<TableConstraint> constraints = new ArrayList<>();
+      Definition.Table target, Map<String, String> collations, List<TableConstraint> checks) {
+    List<TableConstraint> constraints = new ArrayList<>(checks);
     if (!collations.isEmpty()) {
       constraints.add(
           new TableConstraint(
               TableConstraint.Kind.UNIQUE,
               List.copyOf(collations.keySet()),
-              "(" + Names.quoteAll(collations.keySet()) + ")",
+              "("
+                  + Names.joinSql(
+                      collations.entrySet(),
+                      ", ",
+                      entry ->
+                          Names.quote(entry.getKey())
+                              + " COLLATE "
+                              + (entry.getValue().isEmpty() ? "BINARY" : entry.getValue()))
+                  + ")",
               "abort"));
     }
-    return new Definition.Table(target.name(), columns, target.keyIds(), List.of(), constraints);
+    return (Definition.Table)
+        SchemaStatement.parseDefinition(
+            new Definition.Table(
+                    target.name(), target.columns(), target.keyIds(), List.of(), constraints)
+                .toSql());
   }
 
-  /** Returns whether {@code row}, with a value for each of {@code columnIds}, violates NOT NULL. */
-  static boolean violatesNotNull(
-      Definition.Table target, List<String> columnIds, List<@Nullable Object> row) {
-    for (int index = 0; index < row.size(); index++) {
-      String columnId = columnIds.get(index);
-      if (row.get(index) == null
-          && !target.keyIds().contains(columnId)
-          && requireNonNull(target.findColumn(columnId)).notNull()) {
-        return true;
-      }
-    }
-    return false;
+  /** Returns the expressions that a result for the rule's {@code target} must not violate. */
+  static List<String> listConditions(Definition.Table target) {
+    List<String> conditions = new ArrayList<>();
+    listChecks(target, Set.copyOf(target.keyIds())).forEach(check -> conditions.add(check.body()));
+    return conditions;
   }
 
   /**
    * Returns the values that are equal for all duplicates of {@code row}, or null if it has NULL in
    * the UNIQUE constraint, and so no duplicate.
+   *
+   * @param collations for each of {@code columnIds}, that by which DISTINCT compares its values
    */
   static @Nullable List<@Nullable Object> findIdentity(
-      Definition.Table target, List<String> columnIds, List<@Nullable Object> row) {
-    if (target.constraints().isEmpty()) {
-      return row;
-    }
-    List<String> uniqueIds = target.constraints().get(0).columnIds();
+      Definition.Table target,
+      List<String> columnIds,
+      List<@Nullable Object> row,
+      List<String> collations) {
     List<@Nullable Object> identity = new ArrayList<>();
-    for (int index = 0; index < row.size(); index++) {
-      if (uniqueIds.contains(columnIds.get(index))) {
-        Object value = row.get(index);
-        if (value == null) {
-          return null;
-        }
-        boolean ignoresCase =
-            Names.normalize(requireNonNull(target.findColumn(columnIds.get(index))).collation())
-                .contains("nocase");
-        identity.add(ignoresCase && value instanceof String text ? Names.normalize(text) : value);
+    List<TableConstraint> keys = target.listConstraints(TableConstraint.Kind.UNIQUE);
+    if (keys.isEmpty()) {
+      row.forEach(value -> identity.add(normalizeValue(value, collations.get(identity.size()))));
+      return identity;
+    }
+    for (String term : IndexTerms.parse(keys.get(0).body()).expressions()) {
+      TokenStream tokens = new TokenStream(term);
+      int index = columnIds.indexOf(Names.normalize(tokens.next().value()));
+      if (index < 0 || row.get(index) == null) {
+        return null;
       }
+      identity.add(
+          normalizeValue(row.get(index), tokens.accept("COLLATE") ? tokens.readName() : ""));
     }
     return identity;
+  }
+
+  /** Returns the same value for all that SQLite considers equal under {@code collation}. */
+  private static @Nullable Object normalizeValue(@Nullable Object value, String collation) {
+    if (value instanceof Double number && number == number.longValue()) {
+      return number.longValue();
+    }
+    if (!(value instanceof String text)) {
+      return value;
+    }
+    String name = Names.normalize(collation);
+    int length = text.length();
+    while (name.contains("rtrim") && length > 0 && text.charAt(length - 1) == ' ') {
+      length--;
+    }
+    return name.contains("nocase") ? Names.normalize(text) : text.substring(0, length);
   }
 }

@@ -1,5 +1,8 @@
 package app.dunhollow.db.tables.migration;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
+
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Environment;
@@ -75,7 +78,7 @@ public final class RowMigrator implements AutoCloseable {
 
   /** Inserts the rows of {@code rule}, which reads no table. */
   public void insertConstantRows(RowRule rule) {
-    applyUpdates(createTableResults(rule).listConstantRows());
+    applyResults(rule, createTableResults(rule).listConstantRows());
   }
 
   /** Processes the backlog until it is empty, or until {@code maxRowCount} rows are done. */
@@ -122,12 +125,32 @@ public final class RowMigrator implements AutoCloseable {
           byteCount += update.estimateSize();
         }
         if (byteCount > Limits.MAX_ROW_BYTES || updates.size() > Limits.MAX_RULE_RESULT_ROWS) {
-          applyUpdates(updates);
+          applyResults(rule, updates);
           updates.clear();
           byteCount = 0;
         }
       }
+      applyResults(rule, updates);
+    }
+  }
+
+  /** Applies {@code updates} of {@code rule}, except the new rows that its OR IGNORE skips. */
+  private void applyResults(RowRule rule, List<RowUpdate> updates) {
+    UniqueLookup lookup =
+        rule.ignoresConflicts() && !updates.isEmpty()
+            ? UniqueLookup.create(store, rule.targetId())
+            : null;
+    if (lookup == null) {
       applyUpdates(updates);
+      return;
+    }
+    Map<Boolean, List<RowUpdate>> updatesByIsNew =
+        updates.stream().collect(partitioningBy(update -> update.change().isVisible()));
+    applyUpdates(requireNonNull(updatesByIsNew.get(false)));
+    for (RowUpdate insert : requireNonNull(updatesByIsNew.get(true))) {
+      if (!lookup.hasConflict(insert.key(), insert.change())) {
+        applyUpdates(List.of(insert));
+      }
     }
   }
 
@@ -153,7 +176,7 @@ public final class RowMigrator implements AutoCloseable {
     }
     try {
       return rule.kind() == ParsedStatement.Kind.UPDATE
-          ? new ColumnResults(rule, table, rows, getEvaluator(rule), author)
+          ? new ColumnResults(rule, table, store, this::getEvaluator, author)
               .listUpdates(entry.key(), state, inputs)
           : createTableResults(rule)
               .listUpdates(entry.key(), state, inputs, formerKeys == null ? Set.of() : formerKeys);

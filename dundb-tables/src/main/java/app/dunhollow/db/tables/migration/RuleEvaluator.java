@@ -27,9 +27,11 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,8 @@ final class RuleEvaluator implements AutoCloseable {
   private final String sourceName;
   private final Map<String, @Nullable Object> absentValues = new HashMap<>();
   private final String insertSql;
+  private final List<String> conditions;
+  private final List<String> collations;
 
   /** Null until the first evaluation, which reports an invalid rule of another device. */
   private @Nullable ParsedStatement statement;
@@ -62,6 +66,8 @@ final class RuleEvaluator implements AutoCloseable {
     List<String> columnIds = new ArrayList<>(rule.source().keyIds());
     columnIds.addAll(rule.inputIds().keySet());
     insertSql = toInsertSql(sourceName, columnIds);
+    conditions = IgnoredRows.listConditions(rule.target());
+    collations = new ArrayList<>(Collections.nCopies(rule.outputIds().size(), ""));
     connection = SqlConnection.openTemporary(environment);
   }
 
@@ -69,7 +75,7 @@ final class RuleEvaluator implements AutoCloseable {
   ParsedStatement prepareStatement() {
     if (statement == null) {
       ParsedStatement parsed = ParsedStatement.parse(rule.sql());
-      new RuleGuard(rule.sql(), name -> catalog.findTable(name) != null);
+      RuleGuard guard = new RuleGuard(rule.sql(), name -> catalog.findTable(name) != null);
       if (parsed.kind()
           != (rule.kind() == ParsedStatement.Kind.INSERT
               ? ParsedStatement.Kind.QUERY
@@ -83,7 +89,15 @@ final class RuleEvaluator implements AutoCloseable {
           rule.source().hasHiddenKey()
               ? ""
               : ", PRIMARY KEY (" + Names.quoteAll(rule.source().keyIds()) + ")");
-      createTable(TARGET, rule.target().listOrdinaryColumns(), "");
+      createTable(
+          TARGET,
+          rule.kind() == ParsedStatement.Kind.INSERT
+              ? rule.target().columns()
+              : rule.target().listOrdinaryColumns(),
+          "");
+      for (String condition : conditions) {
+        new SqlGuard(catalog).checkExpression(condition);
+      }
       connection.getGuardCache().checkStatement(parsed, catalog);
       connection.checkCompiles(
           rule.kind() == ParsedStatement.Kind.INSERT
@@ -94,9 +108,41 @@ final class RuleEvaluator implements AutoCloseable {
                   + ") "
                   + parsed.sql()
               : parsed.sql());
+      if (rule.isDistinct() && guard.isDistinct() && !rule.sourceId().isEmpty()) {
+        findCollations(parsed.sql());
+      }
       statement = parsed;
     }
     return statement;
+  }
+
+  /** Returns the collation by which DISTINCT compares each output; empty for the default. */
+  List<String> getCollations() {
+    return collations;
+  }
+
+  /** A compound query compares by the collation of its first SELECT, which so reveals it. */
+  private void findCollations(String querySql) {
+    List<String> columnIds = new ArrayList<>(rule.outputIds().keySet());
+    for (int index = 0; index < columnIds.size(); index++) {
+      Object rowCount =
+          connection.queryValue(
+              String.format(
+                  "WITH _dundb_results (%s) AS (%s\n) SELECT count(*) FROM (SELECT %s FROM _dundb_results WHERE 0 UNION VALUES ('a'), ('A'), ('b'), ('b '), ('b  '))",
+                  Names.quoteAll(columnIds), querySql, Names.quote(columnIds.get(index))));
+      // Of the five texts, NOCASE leaves four and RTRIM three.
+      collations.set(
+          index,
+          Objects.equals(rowCount, 4L) ? "nocase" : Objects.equals(rowCount, 3L) ? "rtrim" : "");
+      if (!collations.get(index).isEmpty()
+          && rule.target().keyIds().contains(columnIds.get(index))) {
+        throw RuleGuard.createRefusal(
+            "apply DISTINCT with a collation to the key column "
+                + columnIds.get(index)
+                + ", because devices would keep different spellings",
+            "select a normalized key, such as lower(value)");
+      }
+    }
   }
 
   /** Returns what the source column {@code columnId} shows in a row without a value. */
@@ -137,7 +183,14 @@ final class RuleEvaluator implements AutoCloseable {
     String targetSql = toInsertSql(TARGET, rule.outputIds().keySet());
     rows.forEach(row -> connection.execute(targetSql, row.toArray()));
     return readRows(
-        connection.query("SELECT " + outputsSql + " FROM " + TARGET + " ORDER BY _rowid_"));
+        connection.query(
+            "SELECT "
+                + outputsSql
+                + " FROM "
+                + TARGET
+                + " WHERE 1"
+                + Names.joinSql(conditions, "", condition -> " AND " + condition + " IS NOT FALSE")
+                + " ORDER BY _rowid_"));
   }
 
   @Override

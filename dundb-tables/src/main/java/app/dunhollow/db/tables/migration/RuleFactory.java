@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.schema.GeneratedColumn;
 import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.schema.SchemaStatement;
+import app.dunhollow.db.tables.schema.TableConstraint;
 import app.dunhollow.db.tables.schema.UniqueKey;
 import app.dunhollow.db.tables.sql.InsertClauses;
 import app.dunhollow.db.tables.sql.Names;
@@ -25,18 +26,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one data statement of a named migration into a {@link RowRule}, or refuses it. */
 public final class RuleFactory {
 
   private final Catalog catalog;
-  private final ByteString ruleId;
+  private final BinaryOperator<ByteString> assignId;
   private final int stage;
 
-  public RuleFactory(Catalog catalog, ByteString ruleId, int stage) {
+  /** {@code assignId} returns the id of the next rule with a source id and a target id. */
+  public RuleFactory(Catalog catalog, BinaryOperator<ByteString> assignId, int stage) {
     this.catalog = catalog;
-    this.ruleId = ruleId;
+    this.assignId = assignId;
     this.stage = stage;
   }
 
@@ -99,7 +102,7 @@ public final class RuleFactory {
     inputIds.keySet().removeIf(id -> outputIds.containsKey(id) && !convertedIds.containsKey(id));
     Definition.Table source = toSourceTable(statement.sql(), table);
     return new RowRule(
-        ruleId,
+        RowRule.createUpdateId(outputIds.values()),
         stage,
         statement.kind(),
         statement.sql(),
@@ -110,6 +113,7 @@ public final class RuleFactory {
         source,
         outputIds,
         false,
+        false,
         false);
   }
 
@@ -117,7 +121,7 @@ public final class RuleFactory {
     CatalogTable table = checkRowStatement(statement);
     Definition.Table source = toSourceTable(statement.sql(), table);
     return new RowRule(
-        ruleId,
+        assignId.apply(table.getId(), table.getId()),
         stage,
         statement.kind(),
         statement.sql(),
@@ -127,6 +131,7 @@ public final class RuleFactory {
         table.getId(),
         source,
         Map.of(),
+        false,
         false,
         false);
   }
@@ -157,13 +162,21 @@ public final class RuleFactory {
     Set<String> columnIds = new HashSet<>(outputIds.keySet());
     columnIds.addAll(target.getDefinition().keyIds());
     String sql = getQuerySql(statement);
-    Map<String, String> uniqueColumns =
+    boolean ignoresConflicts =
         statement.insertsIfAbsent()
+            || UniqueKey.listConstraintKeys(target).stream()
+                .anyMatch(key -> key.conflictPolicy().equals("ignore"));
+    Map<String, String> uniqueColumns =
+        ignoresConflicts
             ? IgnoredRows.findUniqueColumns(catalog, target, outputIds.keySet())
             : Map.of();
-    Set<String> notNullIds = new HashSet<>(outputIds.keySet());
-    notNullIds.removeIf(
-        id -> !statement.conflictPolicy().equals("ignore") || !target.resolveColumn(id).notNull());
+    List<TableConstraint> checks =
+        statement.conflictPolicy().equals("ignore")
+            ? IgnoredRows.listChecks(target.getDefinition(), outputIds.keySet())
+            : List.of();
+    checks.forEach(
+        check ->
+            columnIds.addAll(GeneratedColumn.addInputs(target.getDefinition(), check.columnIds())));
     List<String> results = listResultColumns(sql);
     boolean isDistinct = createGuard(sql, catalog).isDistinct();
     Set<String> identityIds = uniqueColumns.keySet();
@@ -179,23 +192,24 @@ public final class RuleFactory {
             + (identityIds.isEmpty() || results.size() != listedIds.size()
                 ? String.join(", ", results)
                 : Names.joinSql(identityIds, ", ", id -> results.get(listedIds.indexOf(id))));
+    ByteString sourceId = source == null ? ByteString.EMPTY : source.getId();
     return new RowRule(
-        ruleId,
+        assignId.apply(sourceId, target.getId()),
         stage,
         statement.kind(),
         sql,
-        source == null ? ByteString.EMPTY : source.getId(),
+        sourceId,
         source == null
             ? (Definition.Table) SchemaStatement.parseDefinition("CREATE TABLE _ (_)")
             : toSourceTable(sql, source),
         source == null ? Map.of() : listInputs(sql, source),
         target.getId(),
-        IgnoredRows.addConstraints(selectColumns(target, columnIds), uniqueColumns, notNullIds),
+        IgnoredRows.addConstraints(selectColumns(target, columnIds), uniqueColumns, checks),
         outputIds,
         source == null
             || (!listNamedColumns(identitySql, source).containsAll(source.getDefinition().keyIds())
-                && (isDistinct
-                    || (statement.insertsIfAbsent() && canCollide(target, outputIds.keySet())))),
+                && (isDistinct || (ignoresConflicts && canCollide(target, outputIds.keySet())))),
+        ignoresConflicts,
         fillsNewTable);
   }
 

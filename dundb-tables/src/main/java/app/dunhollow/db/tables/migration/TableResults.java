@@ -215,16 +215,19 @@ final class TableResults {
   }
 
   private boolean isOwnResult(RowState held) {
-    return held.isVisible() && MigrationStage.getStage(held.base().version()) == rule.stage();
+    return held.isVisible() && isOwnVersion(held, held.base().version());
+  }
+
+  /** Another run can have given the statement another stage, but gives its rows the same mark. */
+  private boolean isOwnVersion(RowState held, Version version) {
+    return MigrationStage.getStage(version) == rule.stage()
+        || (MigrationStage.isResult(version) && held.cells().containsKey(markColumnId));
   }
 
   private Version findVersionToExceed(RowState held) {
     Version highest = canInsert(held) || isOwnResult(held) ? held.base().anchor() : Version.ZERO;
     for (Cell cell : held.cells().values()) {
-      highest =
-          MigrationStage.getStage(cell.version()) == rule.stage()
-              ? Version.max(highest, cell.version())
-              : highest;
+      highest = isOwnVersion(held, cell.version()) ? Version.max(highest, cell.version()) : highest;
     }
     return highest;
   }
@@ -245,10 +248,6 @@ final class TableResults {
     List<String> columnIds = new ArrayList<>(rule.outputIds().keySet());
     int rowIndex = 0;
     for (List<@Nullable Object> row : evaluator.evaluateRow(sourceKey, state)) {
-      if (IgnoredRows.violatesNotNull(rule.target(), columnIds, row)) {
-        rowIndex++;
-        continue;
-      }
       Map<String, @Nullable Object> values = new LinkedHashMap<>();
       for (int index = 0; index < row.size(); index++) {
         if (!rule.target().keyIds().contains(columnIds.get(index))) {
@@ -256,8 +255,11 @@ final class TableResults {
         }
       }
       BinaryWriter origin = new BinaryWriter();
-      List<@Nullable Object> identity = IgnoredRows.findIdentity(rule.target(), columnIds, row);
-      if (identity != null && rule.isDistinct() && !sourceKey.isEmpty()) {
+      List<@Nullable Object> identity =
+          rule.isDistinct() && !sourceKey.isEmpty()
+              ? IgnoredRows.findIdentity(rule.target(), columnIds, row, evaluator.getCollations())
+              : null;
+      if (identity != null) {
         identity.forEach(origin::writeValue);
       } else {
         origin.writeBytes(sourceKey);

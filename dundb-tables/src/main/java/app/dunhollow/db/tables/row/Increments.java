@@ -12,9 +12,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,14 @@ public final class Increments {
 
   /** The column in which a payload states what it adds to its session's totals. No state has it. */
   public static final String AMOUNTS_COLUMN_ID = "_dundb_amounts";
+
+  /** The session of the total that a named migration computes for a counter. */
+  public static final long RESULT_SESSION_ID = 0x6D69_6772_6174_6564L;
+
+  /**
+   * Starts the column id of the totals with which a reset lists what it saw of a source counter.
+   */
+  private static final String SOURCE_PREFIX = "_dundb_reset";
 
   /** Marks the count of a total that cancels the session with the inverted id, for a reset. */
   private static final long CANCEL_FLAG = 1L << 62;
@@ -194,15 +204,17 @@ public final class Increments {
    * Returns the cell of a commit that adds {@code amounts}, by column id, to the row {@code state},
    * after it has cancelled the assigned {@code resetValues} and their held increments; null if it
    * has no totals.
+   *
+   * @param listSources returns the counters from which named migrations compute a column
    */
   public static @Nullable Cell createCell(
       RowState state,
       Version version,
       long sessionId,
       Map<String, Long> amounts,
-      Map<String, Long> resetValues) {
-    Totals held = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
-    Map<Slot, Total> heldTotals = held == null ? Map.of() : held.bySlot();
+      Map<String, Long> resetValues,
+      Function<String, Set<String>> listSources) {
+    Map<Slot, Total> heldTotals = findTotals(state);
     SortedMap<Slot, Total> totals = new TreeMap<>(Slot.ORDER);
     heldTotals.forEach(
         (slot, total) -> {
@@ -221,6 +233,9 @@ public final class Increments {
             totals.put(slot, new Total(total.count() + 1, -value));
           }
         });
+    for (String columnId : resetValues.keySet()) {
+      addSeenSources(heldTotals, columnId, listSources.apply(columnId), totals);
+    }
     amounts.forEach(
         (columnId, amount) -> {
           Slot slot = new Slot(columnId, sessionId);
@@ -235,6 +250,87 @@ public final class Increments {
         ? null
         : new Increments(new TreeMap<>(Map.of(state.base().anchor(), new Totals(version, totals))))
             .toCell();
+  }
+
+  /** Adds to {@code totals} what a reset of {@code columnId} sees of its {@code sourceIds}. */
+  private static void addSeenSources(
+      Map<Slot, Total> heldTotals,
+      String columnId,
+      Set<String> sourceIds,
+      Map<Slot, Total> totals) {
+    if (sourceIds.isEmpty()) {
+      return;
+    }
+    totals.put(createResetSlot(columnId), new Total(CANCEL_FLAG, 0));
+    heldTotals.forEach(
+        (slot, total) -> {
+          if (sourceIds.contains(slot.columnId()) && total.count() < CANCEL_FLAG) {
+            Slot seen = new Slot(toSourceId(columnId, slot.columnId()), ~slot.sessionId());
+            Total cancellation = new Total(total.count() | CANCEL_FLAG, -total.sum());
+            if (!cancellation.equals(heldTotals.get(seen))) {
+              totals.put(seen, cancellation);
+            }
+          }
+        });
+  }
+
+  /** Returns whether a reset of {@code columnId} has listed what it saw of its source counters. */
+  public static boolean hasResetOfSources(RowState state, String columnId) {
+    return findTotals(state).containsKey(createResetSlot(columnId));
+  }
+
+  /** Returns the part of a migration's result for {@code columnId} that the resets subtract. */
+  public static long getCancelledResult(RowState state, String columnId) {
+    Total total = findTotals(state).get(new Slot(columnId, ~RESULT_SESSION_ID));
+    return total == null ? 0 : -total.sum();
+  }
+
+  /**
+   * Returns the sum of the increments of {@code columnId} that neither its own resets nor those of
+   * the counters {@code resetIds} saw.
+   */
+  public static long sumUnseenIncrements(
+      RowState state, String columnId, List<String> resetIds, boolean includesResult) {
+    Map<Slot, Total> totals = findTotals(state);
+    Total none = new Total(0, 0);
+    long sum = 0;
+    for (Map.Entry<Slot, Total> entry : totals.entrySet()) {
+      long sessionId = entry.getKey().sessionId();
+      if (entry.getKey().columnId().equals(columnId)
+          && entry.getValue().count() < CANCEL_FLAG
+          && (includesResult || sessionId != RESULT_SESSION_ID)) {
+        Total seen = totals.getOrDefault(new Slot(columnId, ~sessionId), none);
+        for (String resetId : resetIds) {
+          seen =
+              seen.selectLater(
+                  totals.getOrDefault(new Slot(toSourceId(resetId, columnId), ~sessionId), none));
+        }
+        sum += entry.getValue().sum() + seen.sum();
+      }
+    }
+    return sum;
+  }
+
+  /** Returns whether {@code cell} has a migration's result, or a reset of a converted counter. */
+  public static boolean affectsResults(@Nullable Cell cell) {
+    return parseCell(cell).byAnchor.values().stream()
+        .flatMap(totals -> totals.bySlot().keySet().stream())
+        .anyMatch(
+            slot ->
+                slot.sessionId() == RESULT_SESSION_ID || slot.columnId().startsWith(SOURCE_PREFIX));
+  }
+
+  private static Map<Slot, Total> findTotals(RowState state) {
+    Totals totals = parseCell(state.cells().get(COLUMN_ID)).byAnchor.get(state.base().anchor());
+    return totals == null ? Map.of() : totals.bySlot();
+  }
+
+  private static Slot createResetSlot(String columnId) {
+    return new Slot(toSourceId(columnId, ""), ASSIGNED_VALUE_SESSION_ID);
+  }
+
+  private static String toSourceId(String resetId, String sourceId) {
+    return SOURCE_PREFIX + resetId.length() + ":" + resetId + sourceId;
   }
 
   /** Returns the cell of a commit at {@code version} that sets one {@code total}. */

@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.schema;
 
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.BinaryReader;
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Says that a named migration has run, or holds one of its rules. Its schema change names a table
  * that cannot exist, so a release without named migrations stores and forwards it.
  *
+ * @param author tells the runs of one migration apart
  * @param ordinal one above the highest that its author's schema had
  */
-public record MigrationRecord(String name, int ordinal, int step, @Nullable RowRule rule) {
+public record MigrationRecord(
+    MachineId author, String name, int ordinal, int step, @Nullable RowRule rule) {
 
   /** No stored id has an upper-case ASCII letter. */
   private static final List<String> MARKER = List.of("MIGRATION");
@@ -39,10 +42,11 @@ public record MigrationRecord(String name, int ordinal, int step, @Nullable RowR
       int step = reader.readIndex(MigrationStage.MAX_STEP + 1);
       RowRule rule =
           reader.hasRemaining()
-              ? RowRule.readFrom(
-                  reader, RowRule.createId(name, step), MigrationStage.forStep(ordinal, step))
+              ? RowRule.readFrom(reader, MigrationStage.forStep(ordinal, step))
               : null;
-      return ordinal == 0 ? null : new MigrationRecord(name, ordinal, step, rule);
+      return ordinal == 0
+          ? null
+          : new MigrationRecord(change.version().author(), name, ordinal, step, rule);
     } catch (IllegalArgumentException | MalformedDataException | DunDbException e) {
       return null;
     }

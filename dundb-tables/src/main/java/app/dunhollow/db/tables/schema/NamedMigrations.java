@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The named migrations of a group's schema, and their rules. Immutable. */
 public final class NamedMigrations {
@@ -24,23 +25,19 @@ public final class NamedMigrations {
   private final List<MigrationRecord> records;
   private final Map<String, Integer> ordinals = new LinkedHashMap<>();
   private final Map<ByteString, List<RowRule>> rulesBySource = new HashMap<>();
-  private final List<MigrationRecord> ruleRecords = new ArrayList<>();
+  private final List<MigrationRecord> ruleRecords;
   private boolean hasDeletes;
 
   private NamedMigrations(List<MigrationRecord> records) {
     this.records = records;
     List<MigrationRecord> sorted = new ArrayList<>(new LinkedHashSet<>(records));
-    sorted.sort(
-        Comparator.comparingInt(MigrationRecord::ordinal).thenComparingInt(MigrationRecord::step));
-    for (MigrationRecord record : sorted) {
-      ordinals.putIfAbsent(record.name(), record.ordinal());
-      RowRule rule = record.rule();
-      // Devices with different sequences of migrations give one name several ordinals.
-      if (rule != null && (rule.kind() == ParsedStatement.Kind.DELETE || !hasEqualRule(rule))) {
-        ruleRecords.add(record);
-        rulesBySource.computeIfAbsent(rule.sourceId(), id -> new ArrayList<>()).add(rule);
-        hasDeletes |= rule.kind() == ParsedStatement.Kind.DELETE;
-      }
+    sorted.sort(Comparator.comparingInt(MigrationRecord::ordinal));
+    sorted.forEach(record -> ordinals.putIfAbsent(record.name(), record.ordinal()));
+    ruleRecords = EffectiveRules.selectRecords(sorted);
+    for (MigrationRecord record : ruleRecords) {
+      RowRule rule = requireNonNull(record.rule());
+      rulesBySource.computeIfAbsent(rule.sourceId(), id -> new ArrayList<>()).add(rule);
+      hasDeletes |= rule.kind() == ParsedStatement.Kind.DELETE;
     }
   }
 
@@ -79,6 +76,33 @@ public final class NamedMigrations {
 
   public boolean hasDeletes() {
     return hasDeletes;
+  }
+
+  /** Returns the UPDATE that computes the column {@code storedId} from counters, or null. */
+  public @Nullable RowRule findCounterRule(ByteString tableId, String storedId) {
+    for (RowRule rule : getRules(tableId)) {
+      if (rule.kind() == ParsedStatement.Kind.UPDATE
+          && rule.outputIds().containsValue(storedId)
+          && !rule.listCounterInputs().isEmpty()) {
+        return rule;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the stored ids of all counters from which migrations compute {@code storedId}. */
+  public Set<String> listCounterSources(ByteString tableId, String storedId) {
+    Set<String> storedIds = new LinkedHashSet<>(List.of(storedId));
+    List<RowRule> rules = new ArrayList<>(getRules(tableId));
+    Collections.reverse(rules);
+    for (RowRule rule : rules) {
+      if (rule.kind() == ParsedStatement.Kind.UPDATE
+          && !Collections.disjoint(storedIds, rule.outputIds().values())) {
+        storedIds.addAll(rule.listCounterInputs());
+      }
+    }
+    storedIds.remove(storedId);
+    return storedIds;
   }
 
   /** Returns whether a migration after {@code ordinal} computes the column {@code storedId}. */
@@ -133,14 +157,5 @@ public final class NamedMigrations {
                               former.column().id().equals(column.id())
                                   && !former.storedId().equals(output.getValue()));
             });
-  }
-
-  private boolean hasEqualRule(RowRule rule) {
-    return getRules(rule.sourceId()).stream()
-        .anyMatch(
-            other ->
-                other.id().equals(rule.id())
-                    && other.targetId().equals(rule.targetId())
-                    && other.outputIds().equals(rule.outputIds()));
   }
 }

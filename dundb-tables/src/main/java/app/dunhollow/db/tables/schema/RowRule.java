@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.BinaryReader;
@@ -8,23 +10,27 @@ import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
  * One data statement of a named migration: a function of one row of its source table. It keeps the
  * names that the statement used, so later renames do not concern it.
  *
- * @param id equal for all runs of the statement
+ * @param id equal for all runs of the statement, also if an app version has edited or moved it
  * @param sql an UPDATE or DELETE of {@code source}, or for an INSERT, its query
  * @param source the key, the inputs and the assigned columns of the source table
  * @param inputIds by column id of {@code source}, the stored id from which the statement reads it
  * @param target the columns that the statement writes; for an INSERT, also the omitted key columns
  * @param outputIds by column id of {@code target}, in the statement's order, the stored id to write
  * @param isDistinct whether several source rows can give the same row of an INSERT
+ * @param ignoresConflicts whether an INSERT skips a row whose UNIQUE value its target already has
  * @param fillsNewTable whether no table had the name of the target of an INSERT before the
  *     migration
  */
@@ -40,6 +46,7 @@ public record RowRule(
     Definition.Table target,
     Map<String, String> outputIds,
     boolean isDistinct,
+    boolean ignoresConflicts,
     boolean fillsNewTable) {
 
   private static final String MARK_PREFIX = Names.INTERNAL_PREFIX + "m";
@@ -47,20 +54,62 @@ public record RowRule(
       List.of(
           ParsedStatement.Kind.UPDATE, ParsedStatement.Kind.INSERT, ParsedStatement.Kind.DELETE);
 
-  /** Returns the {@link #id} of the data statement {@code step} of the migration {@code name}. */
-  public static ByteString createId(String name, int step) {
+  /**
+   * Returns the {@link #id} of an INSERT or DELETE of the migration {@code name}, which follows
+   * {@code index} others with the same tables.
+   */
+  public static ByteString createId(
+      String name, ByteString sourceId, ByteString targetId, int index) {
     return Hashes.computeHash(
             "dundb/migration-rule/1",
             ByteString.copyFromUtf8(name),
-            ByteString.copyFromUtf8(Integer.toString(step)))
+            sourceId,
+            targetId,
+            ByteString.copyFromUtf8(Integer.toString(index)))
+        .substring(0, Long.BYTES);
+  }
+
+  /** Returns the {@link #id} of the UPDATE that writes the columns {@code storedIds}. */
+  public static ByteString createUpdateId(Collection<String> storedIds) {
+    return Hashes.computeHash(
+            "dundb/migration-update/1",
+            ByteString.copyFromUtf8(Names.quoteAll(new TreeSet<>(storedIds))))
         .substring(0, Long.BYTES);
   }
 
   /** Returns the reserved column whose cell says from which inputs a row's results derive. */
   public String createMarkColumnId() {
-    return MARK_PREFIX
-        + Integer.toHexString(
-            31 * id.asReadOnlyByteBuffer().getInt() + stage + outputIds.hashCode());
+    return MARK_PREFIX + Integer.toHexString(id.asReadOnlyByteBuffer().getInt());
+  }
+
+  /** Returns this UPDATE with only the outputs {@code keptIds}. */
+  RowRule withOutputs(Map<String, String> keptIds) {
+    return new RowRule(
+        createUpdateId(keptIds.values()),
+        stage,
+        kind,
+        sql,
+        sourceId,
+        source,
+        inputIds,
+        targetId,
+        target,
+        keptIds,
+        isDistinct,
+        ignoresConflicts,
+        fillsNewTable);
+  }
+
+  /** Returns the stored ids of the inputs that are counters. */
+  public List<String> listCounterInputs() {
+    List<String> storedIds = new ArrayList<>(0);
+    inputIds.forEach(
+        (columnId, storedId) -> {
+          if (requireNonNull(source.findColumn(columnId)).isCounter()) {
+            storedIds.add(storedId);
+          }
+        });
+    return storedIds;
   }
 
   /** Returns whether the statement converts {@code columnId} in place. */
@@ -71,18 +120,20 @@ public record RowRule(
   }
 
   void writeTo(BinaryWriter writer) {
+    writer.writeBytes(id);
     writer.writeNumber(KINDS.indexOf(kind));
     writer.writeText(sql);
     writeTable(writer, sourceId, source, inputIds);
     writeTable(writer, targetId, target, outputIds);
     writer.writeNumber(isDistinct ? 1 : 0);
+    writer.writeNumber(ignoresConflicts ? 1 : 0);
     writer.writeNumber(fillsNewTable ? 1 : 0);
   }
 
-  static RowRule readFrom(BinaryReader reader, ByteString id, int stage) {
+  static RowRule readFrom(BinaryReader reader, int stage) {
     RowRule rule =
         new RowRule(
-            id,
+            reader.copyBytes(),
             stage,
             KINDS.get(reader.readIndex(KINDS.size())),
             reader.readText(),
@@ -93,13 +144,15 @@ public record RowRule(
             readDefinition(reader),
             readIds(reader),
             reader.readIndex(2) == 1,
+            reader.readIndex(2) == 1,
             reader.readIndex(2) == 1);
     MalformedDataException.checkData(rule.isConsistent(), "inconsistent migration rule");
     return rule;
   }
 
   private boolean isConsistent() {
-    return sourceId.size() == CatalogTable.ID_LENGTH
+    return id.size() == Long.BYTES
+        && sourceId.size() == CatalogTable.ID_LENGTH
         && targetId.size() == CatalogTable.ID_LENGTH
         && sourceId.equals(targetId) != (kind == ParsedStatement.Kind.INSERT)
         && (kind == ParsedStatement.Kind.INSERT
