@@ -61,6 +61,12 @@ public final class TestGroup {
   }
 
   public TestGroup(int hostCount, long delayMillis, FeatureSet features) {
+    this(hostCount, delayMillis, features, false);
+  }
+
+  /** See {@link Founding#storesLocalDateTimesAsText}, which a client of this release sets. */
+  public TestGroup(
+      int hostCount, long delayMillis, FeatureSet features, boolean storesLocalDateTimesAsText) {
     this.features = features;
     network.setDefaultDelayMillis(delayMillis);
     List<FleetHost> fleetHosts = new ArrayList<>();
@@ -77,7 +83,12 @@ public final class TestGroup {
     founder = createMachine(Identity.generate(random), false);
     Founding founding =
         Founding.create(
-            founder.identity, founder.transport.getLocalAddresses(), credential, random);
+            founder.identity,
+            founder.transport.getLocalAddresses(),
+            credential,
+            null,
+            storesLocalDateTimesAsText,
+            random);
     groupId = founding.getGroupId();
     hosts.sort(
         Comparator.comparingInt(

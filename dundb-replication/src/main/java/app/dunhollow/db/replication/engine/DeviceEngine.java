@@ -71,7 +71,8 @@ final class DeviceEngine extends SyncEngine {
             loop,
             redemption,
             new InvitationCloser(state, loop, sessions, expiryClock),
-            durability);
+            durability,
+            this::hasOutdatedHost);
     overwrites = requireNonNull(state.getOverwrites());
     ownCommits = new OwnCommitVerifier(state, loop);
     indirectConfirmations = new IndirectConfirmations(state, loop, sessions, durability, receipts);
@@ -90,6 +91,10 @@ final class DeviceEngine extends SyncEngine {
     addComponent(new LevelReporter(state, sessions, sightings, null));
     levels = addComponent(new LevelRaiser(state, loop, sessions, sightings));
     statusReporter.setLevelSource(levels::getStatus);
+  }
+
+  private boolean hasOutdatedHost() {
+    return !levels.getStatus().outdatedHosts().isEmpty();
   }
 
   /** Replaces any earlier join, and every session, by a join with {@code invitation}. */

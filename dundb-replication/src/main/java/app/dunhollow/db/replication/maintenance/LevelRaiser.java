@@ -154,7 +154,8 @@ public final class LevelRaiser implements SyncComponent {
     if (LevelReporter.canRise(state)) {
       readMembership();
       reviewDevices();
-      if ((canRaise() || isSoleFounder()) && canWriteRecord()) {
+      if ((canRaise() || isSoleFounder() || isNewGroupWithoutOutdatedMachine())
+          && canWriteRecord()) {
         appendRecord(FeatureSet.LATEST_LEVEL);
       }
     }
@@ -287,6 +288,16 @@ public final class LevelRaiser implements SyncComponent {
     return allowsRaise()
         && membership.getDevices().size() == 1
         && new InvitationClosures(membership).listOpenInvitations().isEmpty()
+        && getStatus().outdatedHosts().isEmpty();
+  }
+
+  /** A joiner can be stopped before the first raise reaches it, and start again offline. */
+  private boolean isNewGroupWithoutOutdatedMachine() {
+    DeviceLevels levels = new DeviceLevels(state.getMembership());
+    return allowsRaise()
+        && levels.isFoundedByLatestRelease()
+        && state.getMembership().getDevices().size() > 1
+        && outdatedDevices.stream().allMatch(levels::isFounderWithoutFeatures)
         && getStatus().outdatedHosts().isEmpty();
   }
 

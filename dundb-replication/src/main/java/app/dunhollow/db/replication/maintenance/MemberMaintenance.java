@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a synced device reachable, and the content keys with exactly those entitled to them. */
@@ -50,13 +51,14 @@ public final class MemberMaintenance {
       EventLoop loop,
       MemberRedemption redemption,
       InvitationCloser closer,
-      Durability durability) {
+      Durability durability,
+      BooleanSupplier hasOutdatedHost) {
     this.state = state;
     this.loop = loop;
     this.redemption = redemption;
     this.closer = closer;
     listings = new WriterListings(state);
-    attestations = new AttestationDelay(state, loop, durability);
+    attestations = new AttestationDelay(state, loop, durability, hasOutdatedHost);
     authorizations = new AuthorizationOffers(state);
   }
 

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,27 +31,43 @@ public final class Attestations {
 
   /**
    * Returns the attestations that {@code self} owes for the revocations since the last call. Hosts
-   * attest; without hosts, the most senior remaining admin device does.
+   * attest; without hosts, the most senior remaining admin device does. A host that has stored a
+   * resignation before a joiner that it omits says so by an empty attestation.
    */
   public List<ByteString> createRecords(MachineId self) {
-    List<ByteString> records = new ArrayList<>(0);
+    Map<ByteString, List<ByteString>> idsByRevocation = new LinkedHashMap<>(0);
     for (; reviewedCount < graph.revocations.size(); reviewedCount++) {
       Revocation revocation = graph.revocations.get(reviewedCount);
       List<ByteString> omittedIds =
           revocation.isResignation() ? listOmittedIds(revocation) : List.of();
       if (!omittedIds.isEmpty() && isWitness(self)) {
-        records.add(
-            membership
-                .createRecordBuilder(
-                    membership.isHost(self) ? null : membership.getResolution().findAuthority(self))
-                .setAttestation(
-                    AttestationRecord.newBuilder()
-                        .setRevocationRecord(revocation.source().id)
-                        .addAllPreceding(omittedIds))
-                .build()
-                .toByteString());
+        idsByRevocation.put(revocation.source().id, omittedIds);
       }
     }
+    if (membership.isHost(self)) {
+      for (Revocation revocation : graph.revocations) {
+        if (!listOmittedJoiners(membership, revocation).isEmpty()
+            && listAttestations(graph, revocation).stream()
+                .noneMatch(record -> record.author.equals(self))) {
+          idsByRevocation.putIfAbsent(revocation.source().id, List.of());
+        }
+      }
+    }
+    List<ByteString> records = new ArrayList<>(0);
+    idsByRevocation.forEach(
+        (revocationId, omittedIds) ->
+            records.add(
+                membership
+                    .createRecordBuilder(
+                        membership.isHost(self)
+                            ? null
+                            : membership.getResolution().findAuthority(self))
+                    .setAttestation(
+                        AttestationRecord.newBuilder()
+                            .setRevocationRecord(revocationId)
+                            .addAllPreceding(omittedIds))
+                    .build()
+                    .toByteString()));
     return records;
   }
 
@@ -62,7 +79,7 @@ public final class Attestations {
       AuthorityGraph graph, Resolution resolution, Revocation revocation) {
     Set<ByteString> attestedIds = new HashSet<>();
     Map<ByteString, Set<MachineId>> hostsById = new HashMap<>();
-    for (RecordNode record : graph.attestations.getOrDefault(revocation.source().id, List.of())) {
+    for (RecordNode record : listAttestations(graph, revocation)) {
       List<ByteString> ids = record.content.getAttestation().getPrecedingList();
       if (record.authority == null) {
         ids.forEach(
@@ -81,24 +98,55 @@ public final class Attestations {
   }
 
   /**
-   * Returns the devices that a departure has left unconfirmed, and that the attestations of a
-   * majority of the hosts would confirm.
+   * Returns the devices that a departure has left unconfirmed, and that the hosts without an
+   * attestation of that departure could still confirm.
    */
-  public static Set<MachineId> listAttestableJoiners(Membership membership) {
-    Set<DeviceGrant> unconfirmed = membership.getResolution().unconfirmedGrants;
+  public static Set<MachineId> listUndecidedJoiners(Membership membership) {
     Set<MachineId> joiners = new HashSet<>(0);
-    if (unconfirmed.isEmpty() || membership.getHosts().isEmpty()) {
-      return joiners;
-    }
-    for (Revocation revocation : membership.getGraph().revocations) {
-      if (revocation.isResignation()) {
-        revocation.invitations().stream()
-            .flatMap(invitation -> invitation.admitted.stream())
-            .filter(unconfirmed::contains)
-            .forEach(grant -> joiners.add(grant.device));
+    AuthorityGraph graph = membership.getGraph();
+    for (Revocation revocation : graph.revocations) {
+      for (DeviceGrant grant : listOmittedJoiners(membership, revocation)) {
+        Set<MachineId> silentHosts = new HashSet<>();
+        membership.getHosts().forEach(host -> silentHosts.add(host.id()));
+        Set<MachineId> witnesses = new HashSet<>();
+        for (RecordNode record : listAttestations(graph, revocation)) {
+          silentHosts.remove(record.author);
+          if (record.content.getAttestation().getPrecedingList().contains(grant.id)) {
+            witnesses.add(record.author);
+          }
+        }
+        boolean isAttested = membership.getResolution().hasHostMajorityIn(witnesses);
+        witnesses.addAll(silentHosts);
+        if (!isAttested && membership.getResolution().hasHostMajorityIn(witnesses)) {
+          joiners.add(grant.device);
+        }
       }
     }
     return joiners;
+  }
+
+  /**
+   * Returns the unconfirmed joiners of the invitations of a resignation that does not list them.
+   */
+  private static List<DeviceGrant> listOmittedJoiners(
+      Membership membership, Revocation revocation) {
+    if (!revocation.isResignation()) {
+      return List.of();
+    }
+    List<DeviceGrant> joiners = new ArrayList<>(0);
+    for (InvitationGrant invitation : revocation.invitations()) {
+      for (DeviceGrant grant : invitation.admitted) {
+        if (!revocation.seenIds().contains(grant.id)
+            && membership.getResolution().unconfirmedGrants.contains(grant)) {
+          joiners.add(grant);
+        }
+      }
+    }
+    return joiners;
+  }
+
+  private static List<RecordNode> listAttestations(AuthorityGraph graph, Revocation revocation) {
+    return graph.attestations.getOrDefault(revocation.source().id, List.of());
   }
 
   private boolean isWitness(MachineId self) {

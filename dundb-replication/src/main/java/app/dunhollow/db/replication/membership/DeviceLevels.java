@@ -63,6 +63,17 @@ public final class DeviceLevels {
         && graph.level.getAuthors().stream().allMatch(author -> membership.getRole(author) == null);
   }
 
+  /** Returns whether the founder allowed the latest level; only then does it set that flag. */
+  public boolean isFoundedByLatestRelease() {
+    return membership.getFounding().storesLocalDateTimesAsText();
+  }
+
+  /** Returns whether {@code device} is the founder, and has not yet announced its features. */
+  public boolean isFounderWithoutFeatures(MachineId device) {
+    return device.equals(membership.getFounding().getFounder())
+        && graph.addresses.getFeatures(device).equals(FeatureSet.NONE);
+  }
+
   private boolean isRecordedAsOutdated(MachineId device) {
     return isOutdated(graph.addresses.getFeatures(device))
         && !graph.level.getAuthors().contains(device);

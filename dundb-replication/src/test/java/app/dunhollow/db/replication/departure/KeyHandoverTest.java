@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
+import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -58,18 +59,45 @@ class KeyHandoverTest {
 
   @Test
   void joinerThatTheHostsAttestLaterReadsAReplicatedWrite() {
-    assertAttestedJoinerReadsWrite(500);
+    assertAttestedJoinerReadsWrite(500, FeatureSet.NONE);
   }
 
   @Test
-  @ExpectedToFail("No record says that a host will not attest, so the writer waits only 3 s")
   void joinerThatAHostAttestsAfterALongOutageReadsAReplicatedWrite() {
-    assertAttestedJoinerReadsWrite(20_000);
+    assertAttestedJoinerReadsWrite(20_000, FeatureSet.ALL);
+  }
+
+  @Test
+  @ExpectedToFail("Such a host writes no empty attestation, so the writer waits only 3 s")
+  void joinerThatAHostOfThePreviousReleaseAttestsLateReadsAReplicatedWrite() {
+    assertAttestedJoinerReadsWrite(20_000, FeatureSet.NONE);
+  }
+
+  @Test
+  void writeIsReplicatedAtOnceIfTheHostsStoredTheDepartureBeforeTheJoiner() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine inviter = group.addMember(group.founder, Role.ADMIN);
+    Invitation invitation = inviter.createInvitation();
+    group.waitUntilQuiet();
+    TestMachine joiner = group.startJoin(invitation);
+    group.partition(
+        List.of(joiner, group.hosts.get(0)),
+        List.of(group.founder, inviter, group.hosts.get(1), group.hosts.get(2)));
+    group.waitUntilQuiet();
+    inviter.applyEdit(MembershipEditor::createLeave);
+    group.waitUntilQuiet();
+    group.network.healAllLinks();
+    group.assertWithin(
+        60_000, () -> group.founder.replica.getMembership().isUnconfirmed(joiner.identity.getId()));
+
+    group.founder.writeRow("row");
+
+    group.assertWithin(1_000, () -> group.founder.getStatus().replicated());
   }
 
   /** The second attestation can arrive {@code outageMillis} after the writer has the admission. */
-  private static void assertAttestedJoinerReadsWrite(int outageMillis) {
-    TestGroup group = new TestGroup(3, 50);
+  private static void assertAttestedJoinerReadsWrite(int outageMillis, FeatureSet features) {
+    TestGroup group = new TestGroup(3, 50, features);
     TestMachine writer = group.addMember(group.founder, Role.ADMIN);
     TestMachine inviter = group.addMember(group.founder, Role.ADMIN);
     Invitation invitation = inviter.createInvitation();
@@ -87,7 +115,7 @@ class KeyHandoverTest {
     group.waitUntilQuiet();
     inviter.powerOff();
     writer.writeRow("row");
-    // This host stores the departure before the admission, and so attests nothing.
+    // This host stores the departure before the admission, and so does not attest the joiner.
     group.network.healLinks(writer.transport, otherHost.transport);
     group.waitUntilQuiet();
     group.partition(List.of(lateWitness), List.of(firstWitness, joiner));

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import app.dunhollow.db.error.FeatureLevelException;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -68,6 +69,32 @@ class LevelRaiserTest {
     group.founder.replica.flush();
 
     assertThat(group.founder.getStatus().featureLevel()).isEqualTo(RAISED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void joinerOfANewGroupRaisesTheLevelOffline(boolean isFoundedByThisRelease) {
+    group = new TestGroup(3, 150, FeatureSet.ALL, isFoundedByThisRelease);
+    group.hosts.forEach(TestMachine::powerOff);
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.assertWithin(30_000, joiner::isWritable);
+    group.network.isolateMachine(joiner.transport);
+    joiner.restartWith(joiner.disk.copy());
+    assertThat(getLevel(joiner)).isEqualTo(1);
+
+    Throwable refusal = catchThrowable(() -> joiner.replica.ensureFeatureLevel(2, "Migrating"));
+
+    assertThat(refusal == null).isEqualTo(isFoundedByThisRelease);
+  }
+
+  @Test
+  void deviceOfThePreviousReleaseKeepsTheLevelOfANewGroupDown() {
+    group = new TestGroup(0, 50, FeatureSet.ALL, true);
+    addMember(FeatureSet.NONE, Role.READER);
+    TestMachine joiner = addMember(FeatureSet.ALL, Role.WRITER);
+
+    assertThatThrownBy(() -> joiner.replica.ensureFeatureLevel(2, "Migrating"))
+        .isInstanceOf(FeatureLevelException.class);
   }
 
   @Test
