@@ -350,14 +350,53 @@ class UpsertTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT * FROM lists", "[[1, a, 1]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rank = (SELECT max(rank) + 1 FROM lists)",
+        "rank = rank + (SELECT count(*) FROM lists)",
+        "rank = (SELECT rank * 2 FROM lists ORDER BY rank DESC)",
+        "rank = coalesce((SELECT rank FROM lists WHERE rank > 1), 0) + rank + 1",
+        "rank = rank + 1 WHERE NOT EXISTS (SELECT * FROM lists WHERE rank > 1)",
+        "(rank, note) = (SELECT max(rank) + 1.5, x'41' FROM lists)",
+        "rank = rank + 1, note = iif(rank < 2, NULL, (SELECT sum(rank) FROM lists))",
+        "rank = rank + 1, note = (SELECT name FROM lists WHERE name = '1') = 1",
+        "rank = (SELECT l.rank + (SELECT max(rank) FROM lists) FROM lists l WHERE l.name = excluded.name)",
+        "rank = (SELECT \"rank\" + 1)",
+        "rank = (WITH l AS (SELECT rank FROM lists) SELECT max(rank) + 1 FROM l)",
+        "rank = (SELECT m + excluded.rank FROM (SELECT 1), (SELECT 3 AS m)) + rank",
+        "note = json_array((SELECT json_group_array(2)))"
+      })
+  void uncorrelatedSubqueryRunsOnceForRowsThatFindEachOther(String assignments)
+      throws SQLException {
+    assertUpsertBehavesAsInSqlite(assignments);
+  }
+
   @Test
-  @ExpectedToFail("Rows that affect each other's lookups run as separate statements")
-  void uncorrelatedSubqueryRunsOnceForRowsThatFindEachOther() {
-    first.execute("CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE, rank DEFAULT 1)");
+  @ExpectedToFail("Only the row of a scalar subquery is saved for the upsert's later rows")
+  void uncorrelatedListRunsOnceForRowsThatFindEachOther() throws SQLException {
+    assertUpsertBehavesAsInSqlite("rank = rank + 1 WHERE rank IN (SELECT max(rank) FROM lists)");
+  }
 
-    first.execute(
-        "INSERT INTO lists (name) VALUES ('a'), ('a'), ('a') ON CONFLICT (name) DO UPDATE SET rank = (SELECT max(rank) + 1 FROM lists)");
-
-    assertSyncedRows("SELECT rank FROM lists", "[[2]]");
+  /** Runs the upsert as a statement, and then twice in a trigger. */
+  private void assertUpsertBehavesAsInSqlite(String assignments) throws SQLException {
+    String script =
+        """
+        CREATE TABLE lists (id INTEGER PRIMARY KEY, name TEXT UNIQUE, rank DEFAULT 1, note);
+        CREATE TABLE calls (step);
+        CREATE TRIGGER call AFTER INSERT ON calls BEGIN %1$s; END;
+        %1$s;
+        INSERT INTO calls VALUES (1), (2)
+        """
+            .formatted(
+                "INSERT INTO lists (name) VALUES ('1'), ('1'), ('b'), ('1'), ('b'), ('1') ON CONFLICT (name) DO UPDATE SET "
+                    + assignments);
+    String sql = "SELECT group_concat(name || quote(rank) || quote(note) ORDER BY name) FROM lists";
+    executeScript(first, script);
+    try (Connection connection = DriverManager.getConnection("jdbc:sqlite::memory:");
+        Statement oracle = connection.createStatement()) {
+      oracle.executeUpdate(script);
+      assertSyncedRows(sql, "[[" + oracle.executeQuery(sql).getString(1) + "]]");
+    }
   }
 }

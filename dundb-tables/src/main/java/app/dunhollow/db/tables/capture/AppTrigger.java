@@ -97,7 +97,9 @@ final class AppTrigger {
               Names.joinSql(
                   definition.statements(),
                   "",
-                  sql -> SearchPatterns.addSizeChecks(toStepSql(sql, checkWrite, statements))));
+                  sql ->
+                      SearchPatterns.addSizeChecks(
+                          toStepSql(connection, sql, checkWrite, statements))));
       String viewSql = "CREATE TEMP VIEW " + view + " AS SELECT " + String.join(", ", parameters);
       statements.addAll(List.of(viewSql, triggerSql));
       for (String sql : statements) {
@@ -189,7 +191,10 @@ final class AppTrigger {
 
   /** Adds the statements that create what the step needs to {@code createStatements}. */
   private String toStepSql(
-      String sql, Consumer<ParsedStatement> checkWrite, List<String> createStatements) {
+      SqlConnection connection,
+      String sql,
+      Consumer<ParsedStatement> checkWrite,
+      List<String> createStatements) {
     ParsedStatement original = ParsedStatement.parse(sql);
     if (original.isQuery()) {
       return rewriteText(sql) + ";";
@@ -222,7 +227,11 @@ final class AppTrigger {
         writes.size() - 1,
         source == null
             ? plan.statements().get(0)
-            : toLoopSql(source, plan.statements(), createStatements));
+            : toLoopSql(
+                source,
+                CachedSubqueries.rewriteStatements(
+                    connection, plan.statements(), /* isInTrigger= */ true),
+                createStatements));
   }
 
   /**

@@ -5,9 +5,9 @@ import app.dunhollow.db.tables.schema.InsertRewriter;
 import app.dunhollow.db.tables.sql.InsertClauses;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SqlConnection;
+import app.dunhollow.db.tables.storage.ValueFunction;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.sqlite.Function;
 import org.sqlite.core.Codes;
@@ -165,32 +165,15 @@ final class ConflictPolicies {
     return policy.isEmpty() ? keyPolicy : policy;
   }
 
-  private final class WrittenKeyFunction extends Function {
+  private final class WrittenKeyFunction extends ValueFunction {
     @Override
     protected void xFunc() throws SQLException {
       Map<String, @Nullable Object> key = stack.getFrame().getWrittenKey();
       if (args() > 1) {
-        key.put(
-            value_text(0),
-            switch (value_type(1)) {
-              case Codes.SQLITE_INTEGER -> value_long(1);
-              case Codes.SQLITE_FLOAT -> value_double(1);
-              case Codes.SQLITE_TEXT -> value_text(1);
-              case Codes.SQLITE_BLOB -> Optional.ofNullable(value_blob(1)).orElse(new byte[0]);
-              default -> null;
-            });
+        key.put(value_text(0), readArgument(1));
         result(1);
-        return;
-      }
-      Object value = key.get(value_text(0));
-      if (value instanceof Long integer) {
-        result(integer.longValue());
-      } else if (value instanceof Double real) {
-        result(real.doubleValue());
-      } else if (value instanceof String text) {
-        result(text);
-      } else if (value instanceof byte[] bytes) {
-        result(bytes);
+      } else {
+        setResult(key.get(value_text(0)));
       }
     }
   }

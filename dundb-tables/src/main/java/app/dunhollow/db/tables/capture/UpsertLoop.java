@@ -18,7 +18,7 @@ record UpsertLoop(
   /** After an exception, roll back. */
   StatementResult runRows(
       InsertPlan.Source source,
-      List<String> statements,
+      List<String> rowStatements,
       List<? extends @Nullable Object> parameters) {
     long startMillis = connection.getMonotonicMillis();
     Placeholders.checkCount(source.totalParameterCount(), parameters.size());
@@ -33,6 +33,11 @@ record UpsertLoop(
         runStatement
             .apply(source.toInsertSql(buffer), parameters.subList(0, source.parameterCount()))
             .changedRowCount();
+    List<String> statements =
+        rowCount > 1
+            ? CachedSubqueries.rewriteStatements(
+                connection, rowStatements, /* isInTrigger= */ false)
+            : rowStatements;
     List<List<Integer>> parameterNumbers = new ArrayList<>();
     statements.forEach(sql -> parameterNumbers.add(Placeholders.listNumbers(sql)));
     connection.retainStatements(statements);

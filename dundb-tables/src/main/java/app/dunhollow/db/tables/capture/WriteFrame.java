@@ -30,6 +30,7 @@ final class WriteFrame {
   private final Set<String> unchangedColumnIds = new HashSet<>();
   private final Map<String, Long> excludedIntegers = new HashMap<>();
   private final Map<String, @Nullable Object> writtenKey = new HashMap<>();
+  private final Map<Integer, List<@Nullable Object>> subqueryRows = new HashMap<>();
 
   private int clauseIndex = NO_CLAUSE;
   private boolean checksLookups;
@@ -62,6 +63,11 @@ final class WriteFrame {
   /** See {@link InsertRewriter#WRITTEN_KEY_FUNCTION}. */
   Map<String, @Nullable Object> getWrittenKey() {
     return writtenKey;
+  }
+
+  /** See {@link CachedSubqueries}. A subquery without a row has an empty list. */
+  Map<Integer, List<@Nullable Object>> getSubqueryRows() {
+    return subqueryRows;
   }
 
   /** See {@link InsertRewriter#SELECT_CLAUSE_FUNCTION}. */
@@ -121,8 +127,10 @@ final class WriteFrame {
   /** Returns an action that prepares the restart of the statement that starts now. */
   Runnable markState() {
     int initialClauseIndex = clauseIndex;
-
+    Set<Integer> savedNumbers =
+        subqueryRows.isEmpty() ? Set.of() : Set.copyOf(subqueryRows.keySet());
     return () -> {
+      subqueryRows.keySet().retainAll(savedNumbers);
       clauseIndex = initialClauseIndex;
       checksLookups = false;
       unchangedColumnIds.clear();

@@ -17,6 +17,15 @@ public final class TokenStream {
   private int index;
 
   public TokenStream(String sql) {
+    this(sql, true);
+  }
+
+  /** Reads a statement that DunDB has generated from checked text, and so can have its names. */
+  public static TokenStream forGeneratedSql(String sql) {
+    return new TokenStream(sql, false);
+  }
+
+  private TokenStream(String sql, boolean checksTokens) {
     Limits.checkLimit(
         "Statement length in characters", sql.length(), Limits.MAX_STATEMENT_CHARACTERS);
     if (sql.indexOf(0) >= 0 || !Parameters.isValidText(sql)) {
@@ -37,7 +46,9 @@ public final class TokenStream {
         throw new InvalidSqlException(
             "The text has more than one statement; pass each statement separately");
       } else {
-        guard.checkToken(token);
+        if (checksTokens) {
+          guard.checkToken(token);
+        }
         tokens.add(token);
         Limits.checkLimit("Statement length in tokens", tokens.size(), Limits.MAX_STATEMENT_TOKENS);
       }

@@ -1,11 +1,10 @@
 package app.dunhollow.db.tables.storage;
 
 import java.sql.SQLException;
-import org.sqlite.Function;
 import org.sqlite.core.Codes;
 
 /** The scalar {@code min} or {@code max} of arguments that can be the texts of decimals. */
-final class DecimalExtremumFunction extends Function {
+final class DecimalExtremumFunction extends ValueFunction {
   private final int direction;
 
   /** Takes -1 for the minimum and 1 for the maximum. */
@@ -25,15 +24,7 @@ final class DecimalExtremumFunction extends Function {
         bestIndex = index;
       }
     }
-    switch (value_type(bestIndex)) {
-      case Codes.SQLITE_INTEGER -> result(value_long(bestIndex));
-      case Codes.SQLITE_FLOAT -> result(value_double(bestIndex));
-      case Codes.SQLITE_TEXT -> result(value_text(bestIndex));
-      default -> {
-        byte[] bytes = value_blob(bestIndex);
-        result(bytes == null ? new byte[0] : bytes);
-      }
-    }
+    setResult(readArgument(bestIndex));
   }
 
   private int compareArguments(int firstIndex, int secondIndex) throws SQLException {
