@@ -15,7 +15,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored device gets the conflicts of its later writes from a snapshot. */
 class RestoredConflictTest extends TwoDeviceFixture {
@@ -108,14 +109,50 @@ class RestoredConflictTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A snapshot does not say whether a later write of the author had seen this one")
   void valueThatTheDeviceOverwroteAfterItsBackupIsNotListed() {
     first.execute("UPDATE scores SET note = 'in the backup'");
     backup.receiveFrom(first);
+    backup.switchKey();
     overwriteNote("'lost'");
     installSnapshot(second, backup);
 
     assertThat(listLostValues(backup)).containsExactly("{note=lost}");
+  }
+
+  @Test
+  void copyWithTheSameKeyListsItsValueAlthoughALaterOneLostToo() {
+    backup.execute("UPDATE scores SET note = 'of the copy'");
+    second.receiveFrom(backup);
+    clock.wallMillis += 1000;
+    overwriteNote("'lost'");
+    installSnapshot(second, backup);
+
+    assertThat(listLostValues(backup)).contains("{note=of the copy}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void incrementsThatTheDeleteSawAreNotListedIfItsAuthorRecordsTheLoss(boolean usesSnapshot) {
+    first.execute("UPDATE scores SET points = points + 20");
+    second.receiveFrom(first);
+    first.commits.clear();
+    first.execute("UPDATE scores SET points = points + 3");
+    first.execute("UPDATE scores SET points = points + 4");
+    second.execute("DELETE FROM scores");
+    if (usesSnapshot) {
+      TestSnapshot.build(first, 100_000)
+          .installInto(
+              second,
+              installer ->
+                  installer.addConcurrentCommit(
+                      second.id, second.commits.get(second.commits.size() - 1).payload()));
+    } else {
+      second.receiveFrom(first);
+    }
+    backup.switchKey();
+    installSnapshot(second, backup);
+
+    assertThat(listLostValues(backup)).containsExactly("{points=7}");
   }
 
   private void overwriteNote(String valueSql) {

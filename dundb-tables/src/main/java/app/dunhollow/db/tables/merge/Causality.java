@@ -34,11 +34,11 @@ interface Causality {
   }
 
   /**
-   * Returns at most how many increments of a concurrent, incoming {@code total} the stored base had
-   * seen.
+   * Returns at most the part of a concurrent, incoming {@code total} that the stored base had seen.
+   * Its sum is 0 if it is unknown.
    */
-  default long countSeenIncrements(Increments.SessionTotal total, long lossId) {
-    return total.count() - 1;
+  default Increments.SessionTotal findDiscardedPart(Increments.SessionTotal total, long lossId) {
+    return total.withCount(total.count() - 1, 0);
   }
 
   /**

@@ -234,7 +234,7 @@ public final class Merger {
   }
 
   public SnapshotCausality createSnapshotCausality() {
-    return new SnapshotCausality(lostWrites);
+    return new SnapshotCausality(lostWrites, isOwnAuthor);
   }
 
   /**

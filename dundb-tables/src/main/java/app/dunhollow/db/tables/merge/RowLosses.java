@@ -204,13 +204,13 @@ final class RowLosses {
   private void findIncomingIncrements() {
     for (Increments.SessionTotal total : listDiscardedTotals(incoming)) {
       if (causality.isIncomingValueConcurrent(total.toVersion())) {
-        long seenCount =
-            causality.countSeenIncrements(
+        Increments.SessionTotal seen =
+            causality.findDiscardedPart(
                 total, losses.computeId(total.columnId(), total.toVersion()));
         addLostTotal(
             total,
-            total.withCount(seenCount, 0),
-            /* hasSeenSum= */ false,
+            seen,
+            /* hasSeenSum= */ seen.sum() != 0,
             isRestoredCommit(total.highestVersion()));
       }
     }

@@ -114,6 +114,16 @@ public record RowUpdate(
         || isStoredValueConcurrent(total.highestVersion(), isOwn, lossId);
   }
 
+  /** The stored base can have seen all but this commit's increment. */
+  @Override
+  public Increments.SessionTotal findDiscardedPart(Increments.SessionTotal total, long lossId) {
+    return total.withCount(
+        total.count() - 1,
+        total.count() > 1 && amounts.get(total.columnId()) instanceof Long amount
+            ? total.sum() - amount
+            : 0);
+  }
+
   /** The delete of an earlier release has no such cell, and does not name the row's insert. */
   @Override
   public boolean namesReplacedRow() {

@@ -21,8 +21,8 @@ final class SeenIncrements {
   /** For each total: the number of its increments that precede the concurrent commits. */
   private final Map<Long, Long> coveredCounts = new HashMap<>();
 
-  /** For each total: the number of its increments that a concurrent commit has discarded. */
-  private final Map<Long, Long> discardedCounts = new HashMap<>();
+  /** For each total: the part that a concurrent commit has discarded. */
+  private final Map<Long, Increments.SessionTotal> discardedParts = new HashMap<>();
 
   private record TotalPart(long lossId, long count) {}
 
@@ -48,11 +48,14 @@ final class SeenIncrements {
     visitTotals(
         row,
         Increments.SEEN_COLUMN_ID,
-        (lossId, total) -> discardedCounts.merge(lossId, total.count(), Math::max));
+        (lossId, total) ->
+            discardedParts.merge(
+                lossId, total, (held, added) -> added.count() > held.count() ? added : held));
   }
 
-  long getDiscardedCount(long lossId) {
-    return discardedCounts.getOrDefault(lossId, 0L);
+  /** See {@link Causality#findDiscardedPart}. */
+  Increments.SessionTotal findDiscardedPart(Increments.SessionTotal total, long lossId) {
+    return discardedParts.getOrDefault(lossId, total.withCount(0, 0));
   }
 
   /** See {@link Causality#findSeenPart}. */

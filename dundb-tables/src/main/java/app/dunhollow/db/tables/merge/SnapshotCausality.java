@@ -22,6 +22,7 @@ import java.util.function.LongSupplier;
 public final class SnapshotCausality implements Causality {
 
   private final LostWrites lostWrites;
+  private final OwnAuthors ownAuthors;
   private final Map<Long, Long> lossTimestamps = new HashMap<>();
   private final SeenIncrements seenIncrements = new SeenIncrements(lossTimestamps);
 
@@ -39,7 +40,8 @@ public final class SnapshotCausality implements Causality {
   private boolean hasUnreadableCommits;
   private boolean salvagesRows;
 
-  SnapshotCausality(LostWrites lostWrites) {
+  SnapshotCausality(LostWrites lostWrites, OwnAuthors ownAuthors) {
+    this.ownAuthors = ownAuthors;
     this.lostWrites = lostWrites;
   }
 
@@ -122,8 +124,16 @@ public final class SnapshotCausality implements Causality {
         || (hasUnreadableCommits && !isOwn)) {
       return true;
     }
-    return !lossTimestamps.isEmpty()
-        && LostWrites.containsLoss(lossTimestamps, lossId.getAsLong(), version.timestamp());
+    if (lossTimestamps.isEmpty()) {
+      return false;
+    }
+    long id = lossId.getAsLong();
+    // The device from whose backup this one was restored wrote that later loss over this value.
+    boolean isOverwrittenByAuthor =
+        ownAuthors.isRestoredAuthor(version.author())
+            && lossTimestamps.getOrDefault(id, -1L) > version.timestamp();
+    return !isOverwrittenByAuthor
+        && LostWrites.containsLoss(lossTimestamps, id, version.timestamp());
   }
 
   @Override
@@ -143,7 +153,7 @@ public final class SnapshotCausality implements Causality {
   }
 
   @Override
-  public long countSeenIncrements(Increments.SessionTotal total, long lossId) {
-    return seenIncrements.getDiscardedCount(lossId);
+  public Increments.SessionTotal findDiscardedPart(Increments.SessionTotal total, long lossId) {
+    return seenIncrements.findDiscardedPart(total, lossId);
   }
 }
