@@ -101,6 +101,34 @@ class NamedMigrationSyncTest {
   }
 
   @Test
+  void promotedReaderCannotPreemptItsHandWrittenMigration() throws InterruptedException {
+    String rename = "ALTER TABLE notes RENAME name TO title";
+    String insert = "INSERT INTO notes (id, title) VALUES (2, 'shop')";
+    Group founder = devices.foundGroup();
+    founder.execute("CREATE TABLE notes (id INTEGER PRIMARY KEY, name TEXT)");
+    founder.execute("INSERT INTO notes VALUES (1, 'cook')");
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    assertThatThrownBy(() -> reader.execute(rename)).isInstanceOf(PermissionDeniedException.class);
+    reader.ensureSchema(List.of("CREATE TABLE notes (id INTEGER PRIMARY KEY, title TEXT)"));
+    assertThatThrownBy(() -> reader.execute(insert)).isInstanceOf(PermissionDeniedException.class);
+    founder.changeRole(reader.getStatus().memberId(), Role.WRITER);
+    waitUntil(reader, () -> reader.getStatus().state() == GroupState.WRITABLE);
+
+    assertThatThrownBy(() -> reader.execute(insert))
+        .hasMessageContaining("run its migrations first");
+
+    reader.execute(INSERT_CHORE, "sweep");
+    founder.execute(rename);
+    founder.execute("INSERT INTO notes VALUES (3, 'wash')");
+    waitUntil(reader, () -> queryColumn(reader, "SELECT id FROM notes").size() == 2);
+    reader.execute(insert);
+    assertThat(queryColumn(reader, "SELECT title FROM notes ORDER BY id"))
+        .containsExactly("cook", "shop", "wash");
+  }
+
+  @Test
   void failedMigrationChangesNothingAndNamesItsStatement() {
     Group founder = devices.foundGroup();
     founder.execute(INSERT_CHORE, "cook");

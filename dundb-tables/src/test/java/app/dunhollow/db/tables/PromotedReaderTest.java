@@ -9,7 +9,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The second device has declared a new schema as a reader, which could not run its migration. */
 class PromotedReaderTest extends TwoDeviceFixture {
@@ -49,14 +48,5 @@ class PromotedReaderTest extends TwoDeviceFixture {
     second = second.reopen();
     second.execute(TAGS.replace("TABLE", "TABLE IF NOT EXISTS"), "SELECT title FROM tasks");
     assertThat(second.commits).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("The write publishes the declared column as a new one")
-  void migrationRunsAfterAWrite() {
-    second.execute("INSERT INTO tasks (id, title) VALUES (2, 'Shop')");
-    second = second.reopen();
-    executeScript(second, RENAME + ADD);
-    assertSyncedRows("SELECT title FROM tasks ORDER BY id", "[[Cook], [Shop]]");
   }
 }

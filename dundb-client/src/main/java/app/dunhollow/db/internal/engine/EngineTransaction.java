@@ -8,6 +8,7 @@ import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.replication.ConfirmedClock;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.LocalCommit;
@@ -313,6 +314,11 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     if (transaction.definesPositionCall()) {
       replica.ensureFeatureLevel(2, "A trigger, view or default with position_between");
     }
+    if (transaction.preemptsMigration()) {
+      replica.checkWritable();
+      throw new UnsupportedSchemaException(
+          "The write uses a table or column that the group lacks, and this process was refused a migration as a reader; reopen the device and run its migrations first, or use named migrations");
+    }
     try {
       Supplier<LocalCommit> commit =
           output == null ? () -> new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
@@ -329,6 +335,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       return () -> new CommitReceipt(commit.get().hash(), commit.get().position(), false, results);
     } catch (PermissionDeniedException e) {
       // Refused before anything was appended.
+      transaction.recordRefusal();
       throw e;
     } catch (RuntimeException | Error e) {
       // The log may hold the entry without its rows, so neither may reach the disk.

@@ -276,6 +276,7 @@ public final class LocalTransaction {
    */
   public void useGroupNames() {
     replay.runAction(0, migrationNames::useGroupNames);
+    schema.markMigration();
   }
 
   /**
@@ -403,6 +404,16 @@ public final class LocalTransaction {
             change ->
                 StatementNames.containsAny(
                     change.definition().toSql(), Set.of(PositionGenerator.FUNCTION_NAME)));
+  }
+
+  /** See {@link PendingSchema#recordRefusal}. */
+  public void recordRefusal() {
+    schema.recordRefusal();
+  }
+
+  /** See {@link PendingSchema#preemptsMigration}. Call after {@link #finish}. */
+  public boolean preemptsMigration() {
+    return schema.preemptsMigration();
   }
 
   /** Keeps the changes for the store's next commit, once the payload is in the log. */

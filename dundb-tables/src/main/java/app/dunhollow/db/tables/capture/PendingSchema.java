@@ -45,6 +45,8 @@ final class PendingSchema {
 
   private final List<ByteString> precedingPayloads = new ArrayList<>();
   private List<SchemaChange> schemaChanges = new ArrayList<>();
+  private boolean isMigration;
+  private boolean publishesLocalColumns;
 
   PendingSchema(
       TableStore store,
@@ -134,6 +136,27 @@ final class PendingSchema {
       executeStatement(statement);
     }
     rebuilds.verifyNames();
+    markMigration();
+  }
+
+  /** Declares that this transaction belongs to a hand-written migration. */
+  void markMigration() {
+    isMigration = true;
+  }
+
+  /** Call if the transaction's commit was refused for the device's role. */
+  void recordRefusal() {
+    if (isMigration) {
+      store.markMigrationRefused();
+    }
+  }
+
+  /**
+   * Returns whether the transaction publishes a reader's declarations as new objects, although a
+   * migration that this process was refused may rename or add them.
+   */
+  boolean preemptsMigration() {
+    return publishesLocalColumns && store.hasRefusedMigration();
   }
 
   private boolean isRedefinition(SchemaStatement.Create create) {
@@ -323,6 +346,7 @@ final class PendingSchema {
     if (store.getCatalog().hasLocalColumns(tableId)) {
       CatalogTable table = requireNonNull(store.getCatalog().findTableById(tableId));
       editSchema(editor -> editor.publishColumns(table));
+      publishesLocalColumns = true;
     }
   }
 

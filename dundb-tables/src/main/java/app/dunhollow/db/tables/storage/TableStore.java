@@ -54,6 +54,7 @@ public final class TableStore {
 
   private boolean checksIgnored;
   private boolean hasDeclaredSchema;
+  private boolean hasRefusedMigration;
   private IdDictionary ids;
   private volatile Catalog catalog;
   private Set<ByteString> voidDropIds = Set.of();
@@ -256,6 +257,15 @@ public final class TableStore {
   /** Returns whether the app has called ensureSchema since this store was opened. */
   public boolean hasDeclaredSchema() {
     return hasDeclaredSchema;
+  }
+
+  /** Returns whether this process was refused a hand-written migration, as a reader is. */
+  public boolean hasRefusedMigration() {
+    return hasRefusedMigration;
+  }
+
+  public void markMigrationRefused() {
+    hasRefusedMigration = true;
   }
 
   public void markSchemaDeclared() {
