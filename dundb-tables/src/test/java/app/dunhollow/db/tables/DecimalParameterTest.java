@@ -166,12 +166,22 @@ class DecimalParameterTest extends TwoDeviceFixture {
         .isEqualTo("[[null, real], [2.50, real]]");
   }
 
-  @Test
-  @ExpectedToFail("A compound query sorts only by its results, so the decimal becomes a REAL")
-  void sortedCompoundQueryReturnsEveryDigit() {
-    String sql = "SELECT id FROM t WHERE id = 1 UNION ALL SELECT ? ORDER BY 1";
-
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t WHERE id = 1 UNION ALL SELECT ? ORDER BY 1",
+        "SELECT ? AS n UNION SELECT id FROM t ORDER BY n LIMIT 2",
+        "WITH v AS (SELECT min(id) AS id FROM t) SELECT * FROM v UNION ALL VALUES (?) UNION ALL SELECT 7 WHERE 0 ORDER BY id ASC;"
+      })
+  void sortedCompoundQueryReturnsEveryDigit(String sql) {
     assertThat(query(sql, "0.12345678901234567891")).isEqualTo("[[0.12345678901234567891], [1]]");
+  }
+
+  @Test
+  @ExpectedToFail("An outer query cannot name that result, so the decimal becomes a REAL")
+  void compoundQueryThatSortsAnUnnamedResultReturnsEveryDigit() {
+    sortedCompoundQueryReturnsEveryDigit(
+        "SELECT id + 0 FROM t WHERE id = 1 UNION ALL SELECT ? ORDER BY 1");
   }
 
   @Test

@@ -103,6 +103,11 @@ final class DecimalCasts {
         .forEach(uses.computeIfAbsent(use, unused -> new BitSet())::set);
   }
 
+  /** Returns whether a decimal of {@code flow} would lose digits as a number. */
+  boolean hasInexactDecimal(DecimalFlow flow) {
+    return !flow.placeholders().stream().allMatch(this::isExactAsNumber);
+  }
+
   boolean hasTextDecimal(DecimalFlow flow) {
     return flow.placeholders().stream().anyMatch(this::isText);
   }

@@ -11,6 +11,7 @@ import app.dunhollow.db.tables.sql.DecimalScopes.Source;
 import app.dunhollow.db.tables.sql.DecimalTerms.Content;
 import app.dunhollow.db.tables.sql.DecimalTerms.Term;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -62,6 +63,14 @@ final class DecimalClauses {
   private boolean isNaturalJoin;
   private boolean hasUnknownColumns;
 
+  /** The token indexes of the first SELECT or VALUES, and of ORDER; -1 before them. */
+  private int queryIndex = -1;
+
+  private int orderIndex = -1;
+
+  /** Whether an outer query sorts this compound one, which itself can sort only by its results. */
+  private boolean hasOuterSort;
+
   /** With {@code isSource}, the parentheses are in a FROM clause, and so can contain a join. */
   DecimalClauses(DecimalPlaceholders parser, @Nullable Scope parent, boolean isSource) {
     this.parser = parser;
@@ -86,6 +95,12 @@ final class DecimalClauses {
     }
     finishSelect();
     finishInsert();
+    if (hasOuterSort) {
+      editor.replaceRange(
+          queryIndex,
+          orderIndex,
+          "SELECT * FROM (" + editor.toMovableSql(queryIndex, orderIndex) + ")");
+    }
     scopes.saveSources(outerScope);
     parser.scope = enclosingScope;
     parser.terms.usesIndexes = usedIndexes;
@@ -122,6 +137,11 @@ final class DecimalClauses {
         parser.scope = new Scope(outerScope, parser.index);
         isDistinct = parser.peek(1).matches("DISTINCT");
         content.isQuery = true;
+        queryIndex = queryIndex < 0 ? parser.index : queryIndex;
+      }
+      case "ORDER" -> {
+        finishSelect();
+        orderIndex = parser.index;
       }
       case "UNION", "EXCEPT", "INTERSECT" -> {
         finishSelect();
@@ -309,6 +329,11 @@ final class DecimalClauses {
       if (flow.hasOnlyDecimals()) {
         parser.replaceTerm(key, parser.terms.toSql(key) + DecimalComparisons.EXACT_COLLATION_SQL);
       }
+    } else if (expression == null && casts.hasInexactDecimal(flow) && canSortOutside(index)) {
+      hasOuterSort = true;
+      casts.addUse(flow, Use.EXACT_VALUE);
+      parser.replaceTerm(
+          key, DecimalComparisons.toLiteralTypeSql(Names.quote(rows.get(0).get(index).name())));
     } else if (expression == null) {
       casts.addNumericUse(flow, Use.SORTED_WITH_NUMBERS);
     } else if (casts.hasTextDecimal(flow)) {
@@ -320,6 +345,35 @@ final class DecimalClauses {
       parser.replaceTerm(
           key,
           DecimalComparisons.toLiteralTypeSql(parser.terms.toSql(expression)) + " " + collationSql);
+    }
+  }
+
+  /**
+   * Returns whether this is the outermost query, the result {@code index} has a name, and each sort
+   * key is a position or a name of the first SELECT.
+   */
+  private boolean canSortOutside(int index) {
+    List<String> names = new ArrayList<>();
+    rows.get(0).forEach(column -> names.add(column.name()));
+    if (outerScope.parent != null
+        || rows.size() < 2
+        || hasUnknownColumns
+        || index >= names.size()
+        || names.get(index).isEmpty()
+        || names.stream()
+            .anyMatch(name -> !name.isEmpty() && Collections.frequency(names, name) > 1)) {
+      return false;
+    }
+    for (int position = orderIndex + 2; ; position++) {
+      Token token = editor.getToken(position);
+      if (token.type() == Token.Type.END || token.matchesAny("LIMIT", ";", "ON", "RETURNING")) {
+        return true;
+      }
+      if (token.type() != Token.Type.LITERAL
+          && !token.matchesAny(",", "ASC", "DESC", "NULLS", "FIRST", "LAST")
+          && !(token.isIdentifier() && names.contains(parser.getName(position)))) {
+        return false;
+      }
     }
   }
 
