@@ -28,7 +28,6 @@ class MigratedValueTest extends TwoDeviceFixture {
   }
 
   @Test
-  @ExpectedToFail("A computed value that equals the column's default is not written")
   void rebuildWithTheLaterInputWinsIfItsResultIsTheDefault() {
     assertLaterInputWins(false, "status DEFAULT 'open'");
   }
@@ -60,11 +59,50 @@ class MigratedValueTest extends TwoDeviceFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-  void defaultThatAnotherRunReplacesIsListed(boolean isRebuild, boolean usesSnapshot) {
+  @ValueSource(booleans = {false, true})
+  void rebuildConvertsALaterEditToTheDefaultWithoutAConflict(boolean usesSnapshot) {
     executeSynced(CHORES_WITH_FLAGS);
     second.execute("UPDATE t SET done = 1 - done");
-    convertOnBoth(isRebuild);
+    convertOnBoth(true);
+    if (usesSnapshot) {
+      assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
+    }
+    assertSyncedRows("SELECT status FROM t", "[[open], [done]]");
+    assertThat(describeConflicts(second)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void editOfOneRunsResultListsNoEqualResultOfAnother(boolean isFirstEditor) {
+    executeSynced(CHORES_WITH_FLAGS);
+    executeSynced("UPDATE t SET done = 1");
+    convertOnBoth(true);
+    (isFirstEditor ? first : second).execute("UPDATE t SET status = 'late'");
+    assertSyncedRows("SELECT status FROM t WHERE id = 2", "[[late]]");
+    assertThat(describeConflicts(isFirstEditor ? second : first)).isEmpty();
+  }
+
+  @Test
+  void editDirectlyAfterAConvertedInputIsStillListed() {
+    executeSynced(CHORES_WITH_FLAGS);
+    first.execute("UPDATE t SET done = 5 WHERE id = 1");
+    second.receiveFrom(first);
+    first.execute("UPDATE t SET trashed = 7 WHERE id = 1");
+    for (TestDevice device : List.of(first, second)) {
+      clock.wallMillis += 1000;
+      rebuildTable(device, "status, trashed", "iif(done, 'done', 'open'), trashed FROM t");
+    }
+    second.execute("UPDATE t SET trashed = 8 WHERE id = 1");
+    assertSyncedRows("SELECT trashed FROM t WHERE id = 1", "[[8]]");
+    assertThat(describeConflicts(first)).containsExactly("OVERWRITTEN t[1]{trashed=7}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defaultThatAnotherRunOfAnUpdateReplacesIsListed(boolean usesSnapshot) {
+    executeSynced(CHORES_WITH_FLAGS);
+    second.execute("UPDATE t SET done = 1 - done");
+    convertOnBoth(false);
     if (usesSnapshot) {
       assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();
     }
@@ -305,14 +343,24 @@ class MigratedValueTest extends TwoDeviceFixture {
     assertSyncedRows("SELECT flag FROM t", "[[0]]");
   }
 
-  @Test
-  @ExpectedToFail("The rebuild does not apply its CAST to the former default")
-  void changedDefaultChangesNoRowOfACastTextColumn() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "TEXT DEFAULT '1.5' | INTEGER DEFAULT 7 | CAST(size AS INTEGER) FROM t | 1",
+        "TEXT DEFAULT '1.5' | INTEGER DEFAULT 7 | coalesce(size, 0) FROM t | 1.5",
+        "TEXT DEFAULT 'none' | REAL DEFAULT 7 | ifnull(CAST(size AS REAL), 2) FROM t | 0.0",
+        "REAL DEFAULT 2 | TEXT DEFAULT 'a' | CAST(size AS VARCHAR(9)) FROM t | '2.0'",
+        "REAL DEFAULT -2.5 | TEXT DEFAULT 'a' | CAST(n AS TEXT) FROM (SELECT id, CAST(size AS INT) AS n FROM t) | '-2'"
+      })
+  void changedDefaultChangesNoRowOfAConvertedColumn(
+      String formerType, String type, String querySql, String expectedLiteral) {
     executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY); INSERT INTO t VALUES (1)");
     second.execute("INSERT INTO t VALUES (2)");
-    first.execute("ALTER TABLE t ADD size TEXT DEFAULT '1.5'");
-    rebuildTable(first, "size INTEGER DEFAULT 7", "CAST(size AS INTEGER) FROM t");
-    assertSyncedRows("SELECT size FROM t", "[[1], [1]]");
+    first.execute("ALTER TABLE t ADD size " + formerType);
+    rebuildTable(first, "size " + type, querySql);
+    assertSyncedRows("SELECT quote(size) FROM t", "[[%1$s], [%1$s]]".formatted(expectedLiteral));
   }
 
   private void editTwoNullColumns() {

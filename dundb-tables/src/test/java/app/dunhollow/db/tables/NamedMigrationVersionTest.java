@@ -42,7 +42,17 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
 
   @Test
   @ExpectedToFail("An app counts as knowing every migration up to the ordinal of its latest")
-  void writeAfterAnUnrelatedMigrationFillsAnAddedColumn() {
+  void updateAfterAnUnrelatedMigrationReachesAnAddedColumn() {
+    first.migrate(
+        "seconds", "ALTER TABLE tasks ADD seconds; UPDATE tasks SET seconds = duration * 60");
+    second.migrate("notes", "CREATE TABLE notes (body)");
+    second.execute("UPDATE tasks SET duration = 2");
+
+    assertFirstRows("SELECT seconds FROM tasks", "[[120]]");
+  }
+
+  @Test
+  void insertAfterAnUnrelatedMigrationFillsAnAddedColumn() {
     first.migrate(
         "seconds", "ALTER TABLE tasks ADD seconds; UPDATE tasks SET seconds = duration * 60");
     second.migrate("notes", "CREATE TABLE notes (body)");

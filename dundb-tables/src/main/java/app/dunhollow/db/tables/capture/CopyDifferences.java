@@ -137,7 +137,10 @@ final class CopyDifferences {
     for (Column column : copy.getValueColumns()) {
       int index = 2 * values.size();
       values.put(table.getStoredId(column), pairs.get(index));
-      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))) {
+      // A result that equals the default must still replace another run's result of an older input.
+      if (!Objects.equals(pairs.get(index), pairs.get(index + 1))
+          || !Collections.disjoint(
+              requireNonNull(droppedInputs.get(column.id())), held.cells().keySet())) {
         changedIds.add(column.id());
       }
     }

@@ -167,13 +167,13 @@ final class CopyMigration {
       boolean keepsValue =
           (copy.sourceColumns().containsKey(target.getStoredId(column))
                   || (!isNull
-                      && keepsDefaultInCast(former, formerSql, column)
                       && source
                           .getStoredId(former)
                           .equals(copy.convertedColumns().get(target.getStoredId(column)))))
               && !(isNull && rebuilt.notNull())
               && (former.isCounter() || !rebuilt.isCounter());
-      String sql = keepsValue ? formerSql : rebuilt.getConstantDefaultSql();
+      String sql =
+          keepsValue ? applyCasts(former, formerSql, column) : rebuilt.getConstantDefaultSql();
       String storedId = source.getStoredId(former);
       if (!sql.equals(present.getOrDefault(storedId, rebuilt.getConstantDefaultSql()))) {
         literals.put(storedId, sql);
@@ -182,12 +182,25 @@ final class CopyMigration {
     return new AbsentValues(literals);
   }
 
-  /** For an integer, a CAST to a numeric type equals the conversion by that type's affinity. */
-  private static boolean keepsDefaultInCast(Column former, String defaultSql, Column column) {
-    return former.affinity() == column.affinity()
-        || (column.affinity() != Affinity.TEXT
-            && column.affinity() != Affinity.BLOB
-            && defaultSql.matches("(?i)-?[0-9]{1,15}|TRUE|FALSE"));
+  /** Returns the literal that the copy computes for {@code column} from {@code formerSql}. */
+  private String applyCasts(Column former, String formerSql, Column column) {
+    List<String> types = copy.castTypes().getOrDefault(target.getStoredId(column), List.of());
+    if (types.isEmpty() || copy.sourceColumns().containsKey(target.getStoredId(column))) {
+      return formerSql;
+    }
+    String sql = former.affinity().toConversionSql("+(" + formerSql + ")");
+    for (String type : types) {
+      sql = "CAST(" + sql + " AS " + type + ")";
+    }
+    // An unchanged value keeps its spelling, so that it equals an unchanged default.
+    return (String)
+        requireNonNull(
+            store
+                .getConnection()
+                .queryValue(
+                    String.format(
+                        "SELECT iif(quote(%1$s) = quote(%2$s), ?, quote(%1$s))", sql, formerSql),
+                    formerSql));
   }
 
   /** Returns by column id the dropped columns from which the copy computes each new column. */

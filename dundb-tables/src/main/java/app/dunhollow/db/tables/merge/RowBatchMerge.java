@@ -149,6 +149,7 @@ final class RowBatchMerge {
     Map<String, @Nullable Object> ownValues = new LinkedHashMap<>(losses.getOwnValues());
     ownValues.putAll(
         unconverted.findRevertedUpdates(definition, before, after, ownValues.keySet()));
+    ownValues.keySet().removeIf(id -> unconverted.isRepeatedResult(definition, before, id));
     if (migrations != null) {
       ownValues.putAll(
           migrations.findUnseenInputs(before, row.state(), after, causality, isOwnAuthor));

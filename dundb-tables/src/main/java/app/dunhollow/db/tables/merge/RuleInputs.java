@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.merge;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
@@ -14,6 +15,7 @@ import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.RowRule;
+import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,7 +37,7 @@ public final class RuleInputs {
   private final RowRule rule;
   private final RowState state;
   private final @Nullable Cell mark;
-  private final Set<Version> replacedColumnWrites = new HashSet<>(0);
+  private final Set<Version> writesWithoutRule = new HashSet<>(0);
 
   /** That of the base, or of the insert that it repeats after a later migration's DELETE. */
   private final Version insertVersion;
@@ -51,6 +53,7 @@ public final class RuleInputs {
     mark = findMark(state, markColumnId);
     hash = rule.sql().hashCode();
     findWritesOfReplacedColumns();
+    findInsertWithoutOutput(table);
     RetainedRow restored = isEarlier(state.base().version()) ? null : RetainedRow.find(state);
     insertVersion = restored == null ? state.base().version() : restored.baseVersion();
     if (hasEarlierInsert()) {
@@ -151,8 +154,7 @@ public final class RuleInputs {
   }
 
   public boolean isEarlier(Version version) {
-    return MigrationStage.getStage(version) < rule.stage()
-        || replacedColumnWrites.contains(version);
+    return MigrationStage.getStage(version) < rule.stage() || writesWithoutRule.contains(version);
   }
 
   /**
@@ -171,8 +173,23 @@ public final class RuleInputs {
           && !isEarlier(cell.version())
           && !MigrationStage.isResult(cell.version())
           && !(hasInsertedOutput && cell.version().equals(state.base().version()))) {
-        replacedColumnWrites.add(cell.version());
+        writesWithoutRule.add(cell.version());
       }
+    }
+  }
+
+  /** An insert has every column of its device's table, so one without an output lacked the rule. */
+  private void findInsertWithoutOutput(CatalogTable table) {
+    Base base = state.base();
+    if (rule.kind() == ParsedStatement.Kind.UPDATE
+        && !isEarlier(base.version())
+        && !MigrationStage.isResult(base.version())
+        && rule.outputIds().values().stream()
+            .anyMatch(
+                storedId ->
+                    table.findStoredColumn(storedId) != null
+                        && state.findVisibleCell(storedId) == null)) {
+      writesWithoutRule.add(base.version());
     }
   }
 

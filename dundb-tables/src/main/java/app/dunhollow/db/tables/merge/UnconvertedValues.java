@@ -100,6 +100,42 @@ final class UnconvertedValues {
     return values;
   }
 
+  /**
+   * Returns whether a rebuild has computed the column {@code storedId} from a value that another
+   * device's run has read too. An edit of that run's result then loses nothing.
+   */
+  boolean isRepeatedResult(CatalogTable table, RowState state, String storedId) {
+    Cell result = state.cells().get(storedId);
+    for (Column dropped : table.getDroppedColumns()) {
+      Cell input = state.findVisibleCell(dropped.id());
+      if (input != null
+          && result != null
+          && result.version().timestamp() == input.version().timestamp() + 1
+          && isWrittenByRebuild(result.version())
+          && getRepeatedRuns().values().stream()
+              .anyMatch(
+                  run ->
+                      run.tableId().equals(table.getId())
+                          && run.storedId().equals(dropped.id())
+                          && run.hasReadVersion(input.version()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A rebuild reserves the salt after that of its schema change for the values that it computes.
+   */
+  private boolean isWrittenByRebuild(Version version) {
+    return store.getCatalog().getChanges().stream()
+        .anyMatch(
+            change ->
+                change.action() == SchemaChange.Action.REBUILD
+                    && change.version().author().equals(version.author())
+                    && change.version().salt() + 1 == version.salt());
+  }
+
   private static List<Cell> listChangedCells(
       CatalogTable table, RowState before, RowState after, Set<String> excludedIds) {
     List<Cell> cells = new ArrayList<>();

@@ -60,7 +60,7 @@ public enum Affinity {
   }
 
   /** Returns what a column of this affinity stores for {@code valueSql}, which has no affinity. */
-  String toConversionSql(String valueSql) {
+  public String toConversionSql(String valueSql) {
     // The comparison with a CAST converts its other operand as a column does.
     String format =
         switch (this) {

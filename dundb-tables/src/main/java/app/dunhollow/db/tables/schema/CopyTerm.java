@@ -4,6 +4,7 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ResultColumn;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -73,6 +74,11 @@ final class CopyTerm {
 
   /** Returns the source's column if the term changes at most its type, collation or NULLs. */
   @Nullable Column findConvertedColumn() {
+    return findConvertedColumn(new ArrayList<>());
+  }
+
+  /** Also adds the type of each CAST of that column to {@code castTypes}, the innermost first. */
+  @Nullable Column findConvertedColumn(List<String> castTypes) {
     int index = 0;
     while (matchesAt(index, "(", "+")
         || (matchesAt(index, "CAST", "COALESCE", "IFNULL") && matchesAt(index + 1, "("))) {
@@ -81,7 +87,7 @@ final class CopyTerm {
     while (matchesAt(index + 1, ".")) {
       index += 2;
     }
-    Column column = findColumnAt(index, CopyTerm::findConvertedColumn);
+    Column column = findColumnAt(index, term -> term.findConvertedColumn(castTypes));
     if (column == null) {
       return null;
     }
@@ -90,7 +96,11 @@ final class CopyTerm {
         !rest.isAtEnd(); ) {
       if (rest.accept("COLLATE")) {
         rest.next();
-      } else if (rest.accept("AS") || rest.accept(",")) {
+      } else if (rest.accept("AS")) {
+        int typeIndex = rest.getIndex();
+        rest.skipUntil(")");
+        castTypes.add(rest.getIndex() == typeIndex ? "" : rest.getTextFrom(typeIndex));
+      } else if (rest.accept(",")) {
         rest.skipUntil(")");
       } else if (!rest.accept(")")) {
         return null;

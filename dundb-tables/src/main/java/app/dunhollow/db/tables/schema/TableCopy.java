@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param assignsKeys whether {@code statement} omits the key, and so gives the rows new ones
  * @param sourceColumns the stored ids of the columns that are copied unchanged
  * @param convertedColumns those of the columns of which only the type or the NULLs change
+ * @param castTypes the types to which each of those is cast, the innermost first
  * @param literals the terms that are a string or a number
  * @param inputs those of all columns that a term reads; an empty key stands for any column
  */
@@ -39,6 +40,7 @@ public record TableCopy(
     ByteString targetId,
     Map<String, String> sourceColumns,
     Map<String, String> convertedColumns,
+    Map<String, List<String>> castTypes,
     Map<String, String> literals,
     Map<String, Set<String>> inputs) {
 
@@ -182,7 +184,9 @@ public record TableCopy(
             merged.sourceColumns.putIfAbsent(targetColumn, sourceColumn);
           }
         });
-    later.convertedColumns.forEach(merged::addConvertedColumn);
+    later.convertedColumns.forEach(
+        (column, id) ->
+            merged.addConvertedColumn(column, id, later.castTypes.getOrDefault(column, List.of())));
     later.literals.forEach(merged.literals::putIfAbsent);
     later.inputs.forEach(merged::addInputs);
     return merged;
@@ -194,6 +198,7 @@ public record TableCopy(
     sourceColumns.forEach((column, id) -> moved.sourceColumns.put(column, toStoredId.apply(id)));
     convertedColumns.forEach(
         (column, id) -> moved.convertedColumns.put(column, toStoredId.apply(id)));
+    moved.castTypes.putAll(castTypes);
     moved.literals.putAll(literals);
     inputs.forEach(
         (column, ids) -> ids.forEach(id -> moved.addInputs(column, Set.of(toStoredId.apply(id)))));
@@ -254,7 +259,8 @@ public record TableCopy(
     }
     for (int index = 0; index < query.terms().size(); index++) {
       CopyTerm term = query.terms().get(index);
-      Column converted = term.findConvertedColumn();
+      List<String> types = new ArrayList<>();
+      Column converted = term.findConvertedColumn(types);
       for (String name : names) {
         addInputs(target.getStoredId(target.resolveColumn(name)), term.listInputIds(catalog));
       }
@@ -264,7 +270,8 @@ public record TableCopy(
           && query.matchesKeyOf(target)) {
         addConvertedColumn(
             target.getStoredId(target.resolveColumn(names.get(index))),
-            query.source().getStoredId(converted));
+            query.source().getStoredId(converted),
+            types);
       }
     }
   }
@@ -282,7 +289,8 @@ public record TableCopy(
     String storedId = target.getStoredId(column);
     String literal = term.findLiteral();
     Column copied = term.findColumn();
-    Column converted = term.findConvertedColumn();
+    List<String> types = new ArrayList<>();
+    Column converted = term.findConvertedColumn(types);
     if (literal != null) {
       literals.put(storedId, literal);
     } else if (copied != null
@@ -293,12 +301,13 @@ public record TableCopy(
       sourceColumns.values().remove(source.getStoredId(copied));
       sourceColumns.put(storedId, source.getStoredId(copied));
     } else if (converted != null) {
-      addConvertedColumn(storedId, source.getStoredId(converted));
+      addConvertedColumn(storedId, source.getStoredId(converted), types);
     }
   }
 
-  private void addConvertedColumn(String targetColumn, String sourceColumn) {
+  private void addConvertedColumn(String targetColumn, String sourceColumn, List<String> types) {
     if (!convertedColumns.containsValue(sourceColumn)) {
+      castTypes.putIfAbsent(targetColumn, types);
       convertedColumns.putIfAbsent(targetColumn, sourceColumn);
     }
   }
@@ -310,6 +319,7 @@ public record TableCopy(
         assignsKeys,
         sourceId,
         targetId,
+        new HashMap<>(),
         new HashMap<>(),
         new HashMap<>(),
         new HashMap<>(),
