@@ -309,6 +309,11 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return connection.isAborted();
   }
 
+  /** Call if a write was refused, because this device is a reader. */
+  public void recordRefusedWrite() {
+    store.recordRefusedWrite();
+  }
+
   @Override
   public void setAuthor(MachineId author, Predicate<MachineId> isOwnAuthor) {
     versions.setAuthor(author);

@@ -317,7 +317,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
     if (transaction.preemptsMigration()) {
       replica.checkWritable();
       throw new UnsupportedSchemaException(
-          "The write uses a table or column that the group lacks, and this process was refused a migration as a reader; reopen the device and run its migrations first, or use named migrations");
+          "The write uses a table or column that the group lacks, and this process was refused a write as a reader before its ensureSchema, which may be a migration; reopen the device and run its migrations first, or use named migrations");
     }
     try {
       Supplier<LocalCommit> commit =
@@ -335,7 +335,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       return () -> new CommitReceipt(commit.get().hash(), commit.get().position(), false, results);
     } catch (PermissionDeniedException e) {
       // Refused before anything was appended.
-      transaction.recordRefusal();
+      database.recordRefusedWrite();
       throw e;
     } catch (RuntimeException | Error e) {
       // The log may hold the entry without its rows, so neither may reach the disk.

@@ -247,7 +247,10 @@ public final class GroupEngine {
   /** A reader can write to local tables. Any other change is refused at its commit. */
   private void checkRole(boolean allowsReader) {
     boolean hasLocalObjects = !database.getCatalog().getLocalSchema().definitions().isEmpty();
-    if (!(allowsReader || hasLocalObjects) || replica.getStatus().state() != JoinState.READ_ONLY) {
+    if (replica.getStatus().state() != JoinState.READ_ONLY) {
+      replica.checkWritable();
+    } else if (!allowsReader && !hasLocalObjects) {
+      database.recordRefusedWrite();
       replica.checkWritable();
     }
   }

@@ -276,7 +276,6 @@ public final class LocalTransaction {
    */
   public void useGroupNames() {
     replay.runAction(0, migrationNames::useGroupNames);
-    schema.markMigration();
   }
 
   /**
@@ -404,11 +403,6 @@ public final class LocalTransaction {
             change ->
                 StatementNames.containsAny(
                     change.definition().toSql(), Set.of(PositionGenerator.FUNCTION_NAME)));
-  }
-
-  /** See {@link PendingSchema#recordRefusal}. */
-  public void recordRefusal() {
-    schema.recordRefusal();
   }
 
   /** See {@link PendingSchema#preemptsMigration}. Call after {@link #finish}. */

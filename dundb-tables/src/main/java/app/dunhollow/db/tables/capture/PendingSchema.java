@@ -45,7 +45,6 @@ final class PendingSchema {
 
   private final List<ByteString> precedingPayloads = new ArrayList<>();
   private List<SchemaChange> schemaChanges = new ArrayList<>();
-  private boolean isMigration;
   private boolean publishesLocalColumns;
 
   PendingSchema(
@@ -136,19 +135,6 @@ final class PendingSchema {
       executeStatement(statement);
     }
     rebuilds.verifyNames();
-    markMigration();
-  }
-
-  /** Declares that this transaction belongs to a hand-written migration. */
-  void markMigration() {
-    isMigration = true;
-  }
-
-  /** Call if the transaction's commit was refused for the device's role. */
-  void recordRefusal() {
-    if (isMigration) {
-      store.markMigrationRefused();
-    }
   }
 
   /**

@@ -264,8 +264,9 @@ public final class TableStore {
     return hasRefusedMigration;
   }
 
-  public void markMigrationRefused() {
-    hasRefusedMigration = true;
+  /** Migrations precede {@code ensureSchema}, so a write that is refused before it can be one. */
+  public void recordRefusedWrite() {
+    hasRefusedMigration |= !hasDeclaredSchema;
   }
 
   public void markSchemaDeclared() {
