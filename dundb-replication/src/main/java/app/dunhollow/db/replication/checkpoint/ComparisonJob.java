@@ -55,7 +55,7 @@ final class ComparisonJob {
   private final List<Cancellable> retentions = new ArrayList<>();
   private final List<Consumer<TableComparison>> batch = new ArrayList<>();
   private final long logEnd;
-  private final int replayCount;
+  private final int comparisonEpoch;
   private long batchBytes;
   private @Nullable TableComparison comparison;
 
@@ -82,7 +82,7 @@ final class ComparisonJob {
     this.source = source;
     this.listener = listener;
     logEnd = state.getLog().getEnd();
-    replayCount = state.getCheckpoints().getReplayCount();
+    comparisonEpoch = state.getCheckpoints().getComparisonEpoch();
   }
 
   /** Also checks that the tables contain {@code previous}, and the items that it does not cover. */
@@ -240,7 +240,7 @@ final class ComparisonJob {
     // Other devices can have applied the commits that this one skips.
     boolean skipsCommits =
         requireNonNull(state.getApplier()).getLaterFormats().countSkippedCommits() > 0;
-    if (result == null || replayCount != state.getCheckpoints().getReplayCount()) {
+    if (result == null || comparisonEpoch != state.getCheckpoints().getComparisonEpoch()) {
       listener.accept(null);
     } else if (hasUnnamedChanges || (skipsCommits && result == TableComparison.Result.DIFFERENT)) {
       listener.accept(TableComparison.Result.UNDECIDED);

@@ -384,9 +384,10 @@ public final class EntryLog {
       for (int branch = firstBranch;
           branch < firstBranch + Math.max(1, record.getSnapshotBranchCount());
           branch++) {
+        // The sequence in a replaced snapshot item is only that of its first branch.
         sequences.merge(
             branch,
-            Math.max(record.getSequence(), ancestry.getBranch(branch).getFirstSequence()),
+            record.getSnapshotBranchCount() == 0 ? record.getSequence() : ancestry.getBranch(branch).getFirstSequence(),
             Math::max);
       }
       byteCounts.merge(

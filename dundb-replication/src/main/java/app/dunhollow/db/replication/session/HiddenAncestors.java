@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.session;
 
+import java.util.Set;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -53,7 +55,9 @@ public final class HiddenAncestors implements SyncComponent {
   public void inferFromTables() {
     LogApplier applier = state.getApplier();
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
-    if (applier == null || snapshot == null || !applier.hasAppliedLog()) {
+    if (applier == null || snapshot == null || !applier.hasAppliedLog()
+        // The running erasure would take a proof about another snapshot for one about its own.
+        || (state.getCheckpoints().getRecord().hasErasing() && !snapshot.isCheckpoint())) {
       return;
     }
     Coverage coverage = new Coverage(state.getAncestry());
@@ -74,6 +78,7 @@ public final class HiddenAncestors implements SyncComponent {
       descendants.keySet().forEach(coverage::addEntry);
       if (areTablesDerivable(snapshot, coverage)) {
         descendants.forEach(state.getLog()::linkHiddenAncestor);
+        state.getCheckpoints().repeatComparisons(id -> coversUncomparedTip(id, snapshot, descendants.keySet()));
       }
       lastComparison = comparison;
     }
@@ -150,6 +155,14 @@ public final class HiddenAncestors implements SyncComponent {
       state.getLog().linkHiddenAncestor(ancestor, descendant);
       queries = createQueries();
     }
+  }
+
+  /** Returns whether the snapshot {@code id} covers one of {@code tips} only by the contents of {@code compared}. */
+  private boolean coversUncomparedTip(ByteString id, StoredSnapshot compared, Set<EntryId> tips) {
+    StoredSnapshot snapshot = state.getSnapshots().findById(id);
+    return snapshot != null
+        && snapshot != compared
+        && tips.stream().anyMatch(SnapshotStore.computeCoverage(snapshot, state.getLog())::containsEntry);
   }
 
   /** A reader cannot attest a former writer's commits, which include its own. */

@@ -31,7 +31,7 @@ public final class CheckpointStore {
   private final RecordStore store;
   private final Clock clock;
   private @Nullable CheckpointState record;
-  private int replayCount;
+  private int comparisonEpoch;
   private ByteString quotaSnapshotId = ByteString.EMPTY;
 
   public CheckpointStore(RecordStore store, Clock clock) {
@@ -119,14 +119,22 @@ public final class CheckpointStore {
     quotaSnapshotId = snapshotId;
   }
 
-  /** Returns a number that changes whenever the tables are derived from the log anew. */
-  public int getReplayCount() {
-    return replayCount;
+  /** Returns a number that changes whenever a running comparison becomes void. */
+  public int getComparisonEpoch() {
+    return comparisonEpoch;
+  }
+
+  /** Voids the running comparison, and the matches of the snapshots whose ids pass {@code filter}. */
+  public void repeatComparisons(Predicate<ByteString> filter) {
+    comparisonEpoch++;
+    listPending().stream()
+        .filter(pending -> pending.getReview() == PendingCheckpoint.Review.MATCHED && filter.test(getId(pending)))
+        .forEach(pending -> setReview(getId(pending), PendingCheckpoint.Review.OPEN));
   }
 
   /** Voids the comparisons, because the tables that they have read can have been wrong. */
   void handleReplay() {
-    replayCount++;
+    comparisonEpoch++;
     listPending().forEach(pending -> setReview(getId(pending), PendingCheckpoint.Review.OPEN));
   }
 

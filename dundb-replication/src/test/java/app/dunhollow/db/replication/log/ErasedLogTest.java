@@ -117,6 +117,23 @@ class ErasedLogTest {
     assertThat(records.get(RecordType.PACKED_INDEX.createKey(0, 0))).isNull();
   }
 
+  @Test
+  void erasesOnlyTheTipsOfAReplacedSnapshotItem() {
+    List<EntryId> tips =
+        List.of(
+            new EntryId(new ChainId(authors.get(0).getId(), false), 9, Bytes.generateRandom(random, 32)),
+            new EntryId(new ChainId(authors.get(1).getId(), false), 1, Bytes.generateRandom(random, 32)));
+    log.appendSnapshot(1, Bytes.generateRandom(random, 32), tips);
+    IntStream.range(0, 10).forEach(index -> appendEntry(1, Entry.KIND_COMMIT));
+    reload();
+    log.replaceBySnapshot(1, 2);
+
+    log.eraseItems(List.of(log.getItem(1)));
+
+    assertThat(log.getAncestry().listErasedTips()).isEqualTo(tips);
+    assertThat(log.getAncestry().getErasedPosition()).isOne();
+  }
+
   private void appendAndErase(int commitCount) {
     IntStream.range(0, commitCount).forEach(index -> appendEntry(0, Entry.KIND_COMMIT));
     reload();
