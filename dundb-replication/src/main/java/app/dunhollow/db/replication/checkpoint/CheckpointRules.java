@@ -37,7 +37,8 @@ final class CheckpointRules {
   /** The purges in effect that follow a commit or snapshot of this log, in log order. */
   private List<EntryItem> purges = List.of();
 
-  private @Nullable StoredSnapshot reviewedCheckpoint;
+  private @Nullable List<MachineId> seniorDevices;
+ private @Nullable StoredSnapshot reviewedCheckpoint;
   private @Nullable EntryItem openPurge;
 
   CheckpointRules(
@@ -110,7 +111,8 @@ final class CheckpointRules {
   }
 
   boolean isCertified(PendingCheckpoint pending) {
-    return isUsable(pending) && pending.getCertifiersList().stream().anyMatch(this::isWriter);
+    return isUsable(pending) && pending.getCertifiersList().stream().anyMatch(this::isWriter)
+ && (pending.getStoredByHosts() || state.getMembership().getHosts().isEmpty());
   }
 
   /**
@@ -179,8 +181,8 @@ final class CheckpointRules {
   }
 
   /**
-   * Returns whether a purge must still keep the retention period of {@code pending}. Without hosts,
-   * this device can have been demoted unseen, and could then forward commits, but no checkpoint.
+   * Returns whether no machine is known to hold the commits of {@code pending} that can always pass them on. Without hosts,
+   * any other writer can have been demoted unseen, and could then forward commits, but no checkpoint.
    */
   boolean awaitsSeniorAdmin(PendingCheckpoint pending) {
     return state.getMembership().getHosts().isEmpty()
@@ -189,9 +191,11 @@ final class CheckpointRules {
   }
 
   boolean isSeniorAdmin(ByteString device) {
-    return state.getMembership().getMembers().stream()
-        .limit(1)
-        .anyMatch(member -> member.devices().contains(new MachineId(device)));
+    readMembership();
+    if (seniorDevices == null) {
+      seniorDevices = CheckpointStore.listSeniorDevices(state.getMembership());
+    }
+    return seniorDevices.contains(new MachineId(device));
   }
 
   /**
@@ -240,7 +244,8 @@ final class CheckpointRules {
           .filter(item -> item.getPosition() > startPosition && isPurge.test(item.getHash()))
           .forEach(purges::add);
     }
-    reviewedCheckpoint = null;
+    seniorDevices = null;
+ reviewedCheckpoint = null;
     openPurge = purges.isEmpty() ? null : purges.get(purges.size() - 1);
   }
 }

@@ -145,10 +145,7 @@ final class CheckpointVerifier {
       ByteString id = CheckpointStore.getId(pending);
       boolean needed =
           !rules.isCertified(pending)
-              || (rules.findOpenPurge() != null
-                  && rules.awaitsSeniorAdmin(pending)
-                  && rules.isSeniorAdmin(state.getSelf().bytes())
-                  && pending.getCertifiersCount() < CheckpointStore.MAX_CERTIFIER_COUNT);
+              || (rules.awaitsSeniorAdmin(pending) && rules.isSeniorAdmin(state.getSelf().bytes()));
       StoredSnapshot snapshot = needed ? rules.findAccepted(pending) : null;
       if (snapshot != null
           && rules.canWriteNotice()
@@ -190,7 +187,7 @@ final class CheckpointVerifier {
     Membership membership = state.getMembership();
     boolean second = !state.getMachine().hasKey(new MachineId(pending.getBuilder()));
     // Two devices that have merged the same wrong snapshot would agree.
-    if ((second && (pending.getProposal().getIndependent() || rules.isIndependent()))
+    if (rules.isCertified(pending) || (second && (pending.getProposal().getIndependent() || rules.isIndependent()))
         || membership.getDevices().stream()
             .noneMatch(
                 device ->
@@ -242,6 +239,6 @@ final class CheckpointVerifier {
     state
         .getUnsignedCommits()
         .appendNotice(
-            CheckpointNotice.newBuilder().setKind(kind).setSnapshotId(snapshotId).build());
+            CheckpointNotice.newBuilder().setKind(kind).setSnapshotId(snapshotId).setStoredByHosts(kind == CheckpointNotice.Kind.CERTIFICATE && !state.getMembership().getHosts().isEmpty()).build());
   }
 }

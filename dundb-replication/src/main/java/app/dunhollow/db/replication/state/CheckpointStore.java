@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.state;
 
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.Entry;
@@ -79,6 +81,14 @@ public final class CheckpointStore {
     return pending.getProposal().getSnapshotId();
   }
 
+  /** Returns the devices of the member whom no other can remove or demote. */
+  public static List<MachineId> listSeniorDevices(Membership membership) {
+    return membership.getMembers().stream()
+        .limit(1)
+        .flatMap(member -> member.devices().stream())
+        .toList();
+  }
+
   /** Returns whether this machine must keep the snapshot {@code snapshotId}. */
   public boolean needsSnapshot(ByteString snapshotId) {
     PendingCheckpoint pending = findPending(snapshotId);
@@ -141,7 +151,7 @@ public final class CheckpointStore {
   /**
    * Applies the notice in {@code entry}, which the log has just appended. Ignores a malformed one.
    */
-  void addNotice(Entry entry) {
+  void addNotice(Entry entry, Membership membership) {
     CheckpointNotice notice;
     try {
       notice = CheckpointNotice.parseFrom(entry.getPayload());
@@ -152,17 +162,25 @@ public final class CheckpointStore {
     ByteString author = entry.getAuthor().bytes();
     switch (notice.getKind()) {
       case PROPOSAL -> addProposal(author, notice);
-      case CERTIFICATE ->
-          updatePending(
-              id,
-              pending ->
-                  pending.getCertifiersCount() < MAX_CERTIFIER_COUNT
-                          && !pending.getCertifiersList().contains(author)
-                      ? pending.addCertifiers(author)
-                      : pending);
+      case CERTIFICATE -> updatePending(id, pending -> addCertificate(pending, author, notice, membership));
       case OBJECTION -> removePending(pending -> getId(pending).equals(id));
       case UNRECOGNIZED -> {}
     }
+  }
+
+  private static PendingCheckpoint.Builder addCertificate(
+      PendingCheckpoint.Builder pending, ByteString author, CheckpointNotice notice, Membership membership) {
+    List<ByteString> certifiers = new ArrayList<>(pending.getCertifiersList());
+    certifiers.remove(author);
+    certifiers.add(author);
+    if (certifiers.size() > MAX_CERTIFIER_COUNT) {
+      List<MachineId> seniorDevices = listSeniorDevices(membership);
+// The latest one stays, because all others can have been removed.
+      certifiers.remove(
+          certifiers.stream().filter(device -> !seniorDevices.contains(new MachineId(device))).findFirst().filter(device -> !device.equals(author)).orElse(certifiers.get(0)));
+    }
+    pending.clearCertifiers().addAllCertifiers(certifiers);
+    return pending.setStoredByHosts(pending.getStoredByHosts() || notice.getStoredByHosts());
   }
 
   private void addProposal(ByteString builder, CheckpointNotice notice) {

@@ -585,7 +585,7 @@ public final class ReplicaState {
       getMembership().addRecord(entry.getId().hash(), entry.getAuthor(), entry.getPayload());
       membershipVersion++;
     } else if (entry.isNotice()) {
-      checkpoints.addNotice(entry);
+      checkpoints.addNotice(entry, getMembership());
     }
   }
 

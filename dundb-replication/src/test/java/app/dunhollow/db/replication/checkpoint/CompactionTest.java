@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.checkpoint;
 
+import app.dunhollow.db.replication.state.CheckpointStore;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -185,7 +187,7 @@ class CompactionTest {
   }
 
   @Test
-  @ExpectedToFail("A reader can forward another writer's commit, but not its own checkpoint")
+  
   void demotedAdminForwardsAnotherWritersCommitAfterTheRetentionPeriod() {
     writeOnlyCopyOnDemotedAdmin();
 
@@ -193,6 +195,24 @@ class CompactionTest {
     group.network.healAllLinks();
 
     group.assertWithin(600_000, () -> founder.disk.getRows().contains("only copy"));
+  }
+
+  @Test
+  void erasesWithoutHostsOnlyOnceTheMostSeniorAdminHasTheCheckpoint() {
+    startGroup(0);
+    List<TestMachine> writers = new ArrayList<>(List.of(member));
+    for (int count = 0; count < CheckpointStore.MAX_CERTIFIER_COUNT + 2; count++) {
+      writers.add(group.addMember());
+    }
+    group.waitUntilQuiet();
+    founder.powerOff();
+    member.writeRow("later");
+    group.scheduler.advanceTime(2 * RETENTION_MILLIS);
+    assertThat(writers).allMatch(writer -> countCommits(writer) > 0);
+
+    founder.start();
+
+    group.assertWithin(60_000, () -> writers.stream().allMatch(writer -> countCommits(writer) == 0));
   }
 
   @Test
