@@ -519,6 +519,71 @@ paths:
         '204':
           description: No content
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/storage:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getStorage
+      summary: Read the group's size and what has been erased. Waits up to 6 s for a connected host.
+      responses:
+        '200':
+          description: The storage
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [local_bytes, hosted_bytes, quota_bytes, retention_seconds, erased_before]
+                properties:
+                  local_bytes: {type: integer}
+                  hosted_bytes: {type: [integer, 'null']}
+                  quota_bytes: {type: [integer, 'null']}
+                  retention_seconds: {type: integer}
+                  erased_before: {type: [string, 'null'], format: date-time}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/retention:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    put:
+      operationId: setRetention
+      summary: Set how long deleted and overwritten values stay in the encrypted log. Needs an admin.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [retention_seconds]
+              additionalProperties: false
+              properties:
+                retention_seconds: {type: integer, minimum: 1, maximum: 315360000}
+      responses:
+        '200':
+          description: The new period
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [retention_seconds]
+                properties:
+                  retention_seconds: {type: integer}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/purge:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: purge
+      summary: Erase all deleted and overwritten values now. Needs an admin.
+      responses:
+        '202':
+          description: The purge is done when the storage's erased_before has passed requested_at.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [requested_at]
+                properties:
+                  requested_at: {type: string, format: date-time}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{group_id}/feature-level:
     parameters:
       - {name: group_id, in: path, required: true, schema: {type: string}}

@@ -220,6 +220,25 @@ public interface Group {
   /** Writes the present tables, indexes and views to {@code sqliteFile}, which must not exist. */
   void exportDatabase(Path sqliteFile);
 
+  /** Returns the group's size and erasure. Waits up to 6 s for the answer of a connected host. */
+  GroupStorage getStorage();
+
+  /**
+   * Sets how long deleted and overwritten values stay in the encrypted log, from which wrong rows
+   * can be repaired. The default is 30 days. Needs an admin and feature level 2.
+   *
+   * @param retention from 1 second to 3,650 days; a fraction of a second is ignored
+   */
+  void setRetention(Duration retention);
+
+  /**
+   * Erases all values that are deleted or overwritten by now, without waiting for the retention
+   * period, and also conflicts and the results of idempotent writes. If the most senior admin calls
+   * it, it erases the rows of dropped tables too. It returns at once, and is done when {@link
+   * GroupStorage#erasedBefore} has passed the time of the call. Needs an admin and feature level 2.
+   */
+  void purge();
+
   /** Creates an invitation with {@link InvitationOptions#DEFAULT}. */
   default IssuedInvitation createInvitation() {
     return createInvitation(InvitationOptions.DEFAULT);

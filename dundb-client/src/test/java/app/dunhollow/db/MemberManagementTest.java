@@ -403,4 +403,25 @@ class MemberManagementTest {
     }
     return content.toString();
   }
+
+  @Test
+  void purgeOfADemotedAdminLeavesTheRowsOfItsVoidDrop() throws InterruptedException {
+    Group owner = devices.openDevice("owner").createGroup("Home", TestDevices.SCHEMA);
+    owner.execute(TestDevices.INSERT_CHORE, "Kept");
+    devices.joinGroup(
+        "junior", owner.createInvitation(InvitationOptions.DEFAULT.withRole(Role.ADMIN)));
+    owner.requireFeatureLevel(2);
+    devices.getDevice("junior").getGroups().get(0).awaitCaughtUp(TestDevices.TIMEOUT);
+    devices.getDevice("junior").close();
+    owner.changeRole(owner.getMembers().get(1).id(), Role.WRITER);
+    devices.getDevice("owner").close();
+    Group junior = devices.restartDevice("junior");
+
+    junior.execute("DROP TABLE chores");
+    junior.purge();
+    devices.restartDevice("owner");
+
+    TestDevices.waitUntil(junior, () -> junior.getTableNames().contains("chores"));
+    assertThat(TestDevices.queryColumn(junior, TestDevices.SELECT_TITLES)).containsExactly("Kept");
+  }
 }

@@ -20,6 +20,7 @@ import app.dunhollow.db.cli.user.PushTokenCommand;
 import app.dunhollow.db.cli.user.RecoveryCommand;
 import app.dunhollow.db.cli.user.SqlCommand;
 import app.dunhollow.db.cli.user.StatusCommand;
+import app.dunhollow.db.cli.user.StorageCommand;
 import app.dunhollow.db.cli.user.SyncCommand;
 import app.dunhollow.db.server.command.CommandProvider;
 import app.dunhollow.db.server.command.ParentWatchdog;
@@ -56,6 +57,7 @@ public final class Main {
           StatusCommand.class,
           MembersCommand.class,
           AccountCommand.class,
+          StorageCommand.class,
           RecoveryCommand.class,
           SqlCommand.class,
           MigrateCommand.class,

@@ -158,6 +158,36 @@ class PreviousReleaseTest {
         founder, status -> status.at("/last_error/code").asText().equals("BLOCKED_BY_OPERATOR"));
   }
 
+  @Test
+  void oldMemberDeliversItsWritesAfterAPurgeAndItsUpgrade() {
+    startServers(List.of(newBuild, newBuild, newBuild));
+    Node oldMember = foundGroup(oldBuild);
+    Node admin = joinAndWrite(newBuild, oldMember);
+    assertConvergence(List.of(oldMember, admin));
+    oldMember.process().terminate();
+    admin.getClient().send("PUT", getPath("feature-level"), Map.of("level", 2)).requireSuccess();
+    writeNote(admin).requireSuccess();
+    admin.getClient().send("POST", getPath("purge"), null).requireSuccess();
+    assertThat(
+            Tasks.waitUntil(
+                TIMEOUT,
+                () ->
+                    admin
+                        .getClient()
+                        .send("GET", getPath("storage"), null)
+                        .body()
+                        .hasNonNull("erased_before")))
+        .isTrue();
+
+    oldMember.process().start();
+    writeNote(oldMember).requireSuccess();
+    awaitStatus(
+        oldMember, status -> status.at("/last_error/code").asText().equals("UPGRADE_REQUIRED"));
+    restartWith(oldMember.process(), newBuild);
+
+    assertConvergence(List.of(oldMember, admin, joinAndWrite(newBuild, oldMember)));
+  }
+
   private void startServers(List<Build> hostBuilds) {
     if (hostBuilds.isEmpty()) {
       cluster.setBuild("relay", oldBuild, List.of());

@@ -290,6 +290,20 @@ class UserCommandsTest {
   }
 
   @Test
+  void storageSetsTheRetentionPeriodAndWaitsForAPurge() {
+    runOn("founder", "sql", "INSERT INTO chores VALUES ('a', 'b')").requireSuccess();
+
+    assertThat(runOn("founder", "storage").requireSuccess())
+        .containsPattern("retention_seconds +2592000")
+        .containsPattern("erased_before +-");
+    assertThat(runOn("founder", "storage", "--retention=3600", "--purge").requireSuccess())
+        .containsPattern("retention_seconds +3600")
+        .containsPattern("erased_before +20");
+    runOn("founder", "storage", "--retention=0")
+        .assertFailure(ExitCode.INVALID_INPUT, "retention_seconds");
+  }
+
+  @Test
   void exportedFileImportsAsANewGroup() {
     String file = directory.resolve("home.sqlite").toString();
     runOn("founder", "sql", "INSERT INTO chores VALUES ('a', 'é')").requireSuccess();

@@ -7,6 +7,7 @@ import app.dunhollow.db.Cursor;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.GroupStorage;
 import app.dunhollow.db.InvitationInfo;
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.IssuedInvitation;
@@ -31,6 +32,7 @@ import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.engine.GroupLock;
 import app.dunhollow.db.internal.engine.GroupReader;
 import app.dunhollow.db.internal.engine.MembershipOperations;
+import app.dunhollow.db.internal.engine.StorageOperations;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.events.ChangePublisher;
 import app.dunhollow.db.internal.events.LiveQuery;
@@ -292,6 +294,23 @@ final class DefaultGroup implements Group {
               DefaultGroup::endsCaughtUpWait, membership.getSyncTimeout(options));
           return membership.createInvitation(options);
         });
+  }
+
+  @Override
+  public GroupStorage getStorage() {
+    return holder.call(
+        engine -> new StorageOperations(engine).getStorage(holder.getDatabaseFile()));
+  }
+
+  @Override
+  @SuppressWarnings("JavaDurationGetSecondsToToSeconds") // Android API 26 lacks toSeconds.
+  public void setRetention(Duration retention) {
+    runMembership(membership -> membership.setRetention(retention.getSeconds()));
+  }
+
+  @Override
+  public void purge() {
+    holder.run(engine -> new StorageOperations(engine).purge());
   }
 
   @Override

@@ -22,6 +22,7 @@ import app.dunhollow.db.replication.watch.GroupWatcher;
 import com.google.protobuf.ByteString;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -89,6 +90,10 @@ final class EngineHolder {
 
   GroupId getGroupId() {
     return groupId;
+  }
+
+  Path getDatabaseFile() {
+    return context.files().getDatabaseFile(groupId);
   }
 
   long getLastUseMillis() {

@@ -21,7 +21,6 @@ import app.dunhollow.db.tables.capture.MigrationOutcome;
 import app.dunhollow.db.tables.capture.MigrationStatement;
 import app.dunhollow.db.tables.capture.SavepointStack;
 import app.dunhollow.db.tables.capture.SchemaScope;
-import app.dunhollow.db.tables.merge.DropRetention;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;
@@ -248,12 +247,17 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   /** Deletes a batch of dropped rows. Returns false if no retention has ended at {@code now}. */
   synchronized boolean purgeDroppedRows(ConfirmedClock.Interval now) {
-    DropRetention retention = database.getDropRetention();
-    ByteString tableId = retention.findExpiredTable(now.earliestMillis(), now.latestMillis());
+    ByteString tableId =
+        database.getDropRetention().findExpiredTable(now.earliestMillis(), now.latestMillis());
     if (tableId != null) {
-      transaction.purgeDroppedRows(retention, tableId);
+      purgeDroppedRows(tableId);
     }
     return tableId != null;
+  }
+
+  /** Deletes the next batch of the rows that {@code tableId} retains. */
+  synchronized void purgeDroppedRows(ByteString tableId) {
+    transaction.purgeDroppedRows(database.getDropRetention(), tableId);
   }
 
   /**

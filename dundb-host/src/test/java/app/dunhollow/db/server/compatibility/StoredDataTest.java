@@ -145,6 +145,30 @@ class StoredDataTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void purgeCompactsTheLogsAndThenTheHostAloneServesAJoin(Path archive) throws Exception {
+    extractArchive(archive);
+    cluster.startHost("host");
+    Group founder = cluster.openGroup("founder");
+    waitUntilReplicated(founder);
+    founder.requireFeatureLevel(2);
+    founder.purge();
+    waitUntil(() -> founder.getStorage().erasedBefore() != null);
+    assertStoredRows(founder);
+    founder.forget(true);
+
+    Group joined = joinNewDevice();
+    Group member = cluster.openGroup("member");
+
+    assertStoredRows(joined);
+    waitUntil(
+        () ->
+            queryColumn(joined, SELECT_TITLES).contains("Unsent")
+                && member.getStorage().erasedBefore() != null);
+    assertStoredRows(member);
+  }
+
   private Group joinThroughEmptyHost(String sourceDeviceName) throws IOException {
     cluster.startHost("empty-host");
     Group source = cluster.openGroup(sourceDeviceName);

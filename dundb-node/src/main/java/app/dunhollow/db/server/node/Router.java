@@ -43,6 +43,7 @@ final class Router {
     Router router = new Router();
     SqlRoutes.addRoutes(router);
     GroupRoutes.addRoutes(router);
+    StorageRoutes.addRoutes(router);
     MembershipRoutes.addRoutes(router);
     EventRoutes.addRoutes(router);
     DatabaseFileRoutes.addRoutes(router);

@@ -223,6 +223,10 @@ class OpenApiTest extends ApiFixture {
     }
     callOperation("POST", groupPath + "/key-rotation", null);
     callOperation("PUT", groupPath + "/feature-level", Map.of("level", 2));
+    callOperation("PUT", groupPath + "/retention", Map.of("retention_seconds", 60));
+    callOperation("POST", groupPath + "/purge", null);
+    assertThat(callOperation("GET", groupPath + "/storage", null).path("retention_seconds").asInt())
+        .isEqualTo(60);
     callOperation("POST", groupPath + "/deletion", null);
     assertThat(
             sendRequest("POST", groupPath + "/execute", toTransaction("DELETE FROM notes"))

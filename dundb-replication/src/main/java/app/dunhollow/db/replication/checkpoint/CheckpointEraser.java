@@ -87,11 +87,10 @@ final class CheckpointEraser {
     PendingCheckpoint due = null;
     for (PendingCheckpoint pending : checkpoints.listPending()) {
       if (rules.isCertified(pending)) {
-        StoredSnapshot snapshot = rules.awaitsSeniorAdmin(pending) ? null : rules.findAccepted(pending);
+        StoredSnapshot snapshot =
+            rules.awaitsSeniorAdmin(pending) ? null : rules.findAccepted(pending);
         long remainingMillis =
-            snapshot != null && rules.coversOpenPurge(snapshot) 
-                ? 0
-                : updateRetention(pending);
+            snapshot != null && rules.coversOpenPurge(snapshot) ? 0 : updateRetention(pending);
         // Near the quota, a host keeps only as much of the retention period as fits.
         if (snapshot != null
             && (remainingMillis <= 0 || (due == null && quota.needsEarlyCheckpoint()))) {

@@ -38,7 +38,7 @@ final class CheckpointRules {
   private List<EntryItem> purges = List.of();
 
   private @Nullable List<MachineId> seniorDevices;
- private @Nullable StoredSnapshot reviewedCheckpoint;
+  private @Nullable StoredSnapshot reviewedCheckpoint;
   private @Nullable EntryItem openPurge;
 
   CheckpointRules(
@@ -111,8 +111,9 @@ final class CheckpointRules {
   }
 
   boolean isCertified(PendingCheckpoint pending) {
-    return isUsable(pending) && pending.getCertifiersList().stream().anyMatch(this::isWriter)
- && (pending.getStoredByHosts() || state.getMembership().getHosts().isEmpty());
+    return isUsable(pending)
+        && pending.getCertifiersList().stream().anyMatch(this::isWriter)
+        && (pending.getStoredByHosts() || state.getMembership().getHosts().isEmpty());
   }
 
   /**
@@ -181,8 +182,9 @@ final class CheckpointRules {
   }
 
   /**
-   * Returns whether no machine is known to hold the commits of {@code pending} that can always pass them on. Without hosts,
-   * any other writer can have been demoted unseen, and could then forward commits, but no checkpoint.
+   * Returns whether no machine is known to hold the commits of {@code pending} that can always pass
+   * them on. Without hosts, any other writer can have been demoted unseen, and could then forward
+   * commits, but no checkpoint.
    */
   boolean awaitsSeniorAdmin(PendingCheckpoint pending) {
     return state.getMembership().getHosts().isEmpty()
@@ -245,7 +247,7 @@ final class CheckpointRules {
           .forEach(purges::add);
     }
     seniorDevices = null;
- reviewedCheckpoint = null;
+    reviewedCheckpoint = null;
     openPurge = purges.isEmpty() ? null : purges.get(purges.size() - 1);
   }
 }

@@ -187,7 +187,8 @@ final class CheckpointVerifier {
     Membership membership = state.getMembership();
     boolean second = !state.getMachine().hasKey(new MachineId(pending.getBuilder()));
     // Two devices that have merged the same wrong snapshot would agree.
-    if (rules.isCertified(pending) || (second && (pending.getProposal().getIndependent() || rules.isIndependent()))
+    if (rules.isCertified(pending)
+        || (second && (pending.getProposal().getIndependent() || rules.isIndependent()))
         || membership.getDevices().stream()
             .noneMatch(
                 device ->
@@ -239,6 +240,12 @@ final class CheckpointVerifier {
     state
         .getUnsignedCommits()
         .appendNotice(
-            CheckpointNotice.newBuilder().setKind(kind).setSnapshotId(snapshotId).setStoredByHosts(kind == CheckpointNotice.Kind.CERTIFICATE && !state.getMembership().getHosts().isEmpty()).build());
+            CheckpointNotice.newBuilder()
+                .setKind(kind)
+                .setSnapshotId(snapshotId)
+                .setStoredByHosts(
+                    kind == CheckpointNotice.Kind.CERTIFICATE
+                        && !state.getMembership().getHosts().isEmpty())
+                .build());
   }
 }

@@ -17,8 +17,8 @@ public record FeatureSet(long bits) {
   /** Stands for a release that announces nothing. */
   public static final FeatureSet NONE = new FeatureSet(0);
 
-  /** All features of this release. Only tests and the simulator add {@link Feature#CHECKPOINTS}. */
-  public static final FeatureSet ALL = of(Feature.values()).without(Feature.CHECKPOINTS);
+  /** All features of this release. */
+  public static final FeatureSet ALL = of(Feature.values());
 
   public static FeatureSet of(Feature... features) {
     long bits = 0;

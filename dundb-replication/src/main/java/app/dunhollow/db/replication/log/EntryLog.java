@@ -387,7 +387,9 @@ public final class EntryLog {
         // The sequence in a replaced snapshot item is only that of its first branch.
         sequences.merge(
             branch,
-            record.getSnapshotBranchCount() == 0 ? record.getSequence() : ancestry.getBranch(branch).getFirstSequence(),
+            record.getSnapshotBranchCount() == 0
+                ? record.getSequence()
+                : ancestry.getBranch(branch).getFirstSequence(),
             Math::max);
       }
       byteCounts.merge(

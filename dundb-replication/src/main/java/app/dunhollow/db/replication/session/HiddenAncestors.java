@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.session;
 
-import java.util.Set;
-import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
@@ -15,6 +13,7 @@ import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.AncestorQuery;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
+import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.Frontiers;
 import app.dunhollow.db.replication.state.LogApplier;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,9 @@ public final class HiddenAncestors implements SyncComponent {
   public void inferFromTables() {
     LogApplier applier = state.getApplier();
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
-    if (applier == null || snapshot == null || !applier.hasAppliedLog()
+    if (applier == null
+        || snapshot == null
+        || !applier.hasAppliedLog()
         // The running erasure would take a proof about another snapshot for one about its own.
         || (state.getCheckpoints().getRecord().hasErasing() && !snapshot.isCheckpoint())) {
       return;
@@ -78,7 +80,9 @@ public final class HiddenAncestors implements SyncComponent {
       descendants.keySet().forEach(coverage::addEntry);
       if (areTablesDerivable(snapshot, coverage)) {
         descendants.forEach(state.getLog()::linkHiddenAncestor);
-        state.getCheckpoints().repeatComparisons(id -> coversUncomparedTip(id, snapshot, descendants.keySet()));
+        state
+            .getCheckpoints()
+            .repeatComparisons(id -> coversUncomparedTip(id, snapshot, descendants.keySet()));
       }
       lastComparison = comparison;
     }
@@ -157,12 +161,16 @@ public final class HiddenAncestors implements SyncComponent {
     }
   }
 
-  /** Returns whether the snapshot {@code id} covers one of {@code tips} only by the contents of {@code compared}. */
+  /**
+   * Returns whether the snapshot {@code id} covers one of {@code tips} only by the contents of
+   * {@code compared}.
+   */
   private boolean coversUncomparedTip(ByteString id, StoredSnapshot compared, Set<EntryId> tips) {
     StoredSnapshot snapshot = state.getSnapshots().findById(id);
     return snapshot != null
         && snapshot != compared
-        && tips.stream().anyMatch(SnapshotStore.computeCoverage(snapshot, state.getLog())::containsEntry);
+        && tips.stream()
+            .anyMatch(SnapshotStore.computeCoverage(snapshot, state.getLog())::containsEntry);
   }
 
   /** A reader cannot attest a former writer's commits, which include its own. */

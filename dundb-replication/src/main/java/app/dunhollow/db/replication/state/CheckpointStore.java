@@ -1,10 +1,10 @@
 package app.dunhollow.db.replication.state;
 
-import app.dunhollow.db.replication.membership.Membership;
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CheckpointNotice;
 import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.PendingCheckpoint;
@@ -134,11 +134,16 @@ public final class CheckpointStore {
     return comparisonEpoch;
   }
 
-  /** Voids the running comparison, and the matches of the snapshots whose ids pass {@code filter}. */
+  /**
+   * Voids the running comparison, and the matches of the snapshots whose ids pass {@code filter}.
+   */
   public void repeatComparisons(Predicate<ByteString> filter) {
     comparisonEpoch++;
     listPending().stream()
-        .filter(pending -> pending.getReview() == PendingCheckpoint.Review.MATCHED && filter.test(getId(pending)))
+        .filter(
+            pending ->
+                pending.getReview() == PendingCheckpoint.Review.MATCHED
+                    && filter.test(getId(pending)))
         .forEach(pending -> setReview(getId(pending), PendingCheckpoint.Review.OPEN));
   }
 
@@ -162,22 +167,30 @@ public final class CheckpointStore {
     ByteString author = entry.getAuthor().bytes();
     switch (notice.getKind()) {
       case PROPOSAL -> addProposal(author, notice);
-      case CERTIFICATE -> updatePending(id, pending -> addCertificate(pending, author, notice, membership));
+      case CERTIFICATE ->
+          updatePending(id, pending -> addCertificate(pending, author, notice, membership));
       case OBJECTION -> removePending(pending -> getId(pending).equals(id));
       case UNRECOGNIZED -> {}
     }
   }
 
   private static PendingCheckpoint.Builder addCertificate(
-      PendingCheckpoint.Builder pending, ByteString author, CheckpointNotice notice, Membership membership) {
+      PendingCheckpoint.Builder pending,
+      ByteString author,
+      CheckpointNotice notice,
+      Membership membership) {
     List<ByteString> certifiers = new ArrayList<>(pending.getCertifiersList());
     certifiers.remove(author);
     certifiers.add(author);
     if (certifiers.size() > MAX_CERTIFIER_COUNT) {
       List<MachineId> seniorDevices = listSeniorDevices(membership);
-// The latest one stays, because all others can have been removed.
+      // The latest one stays, because all others can have been removed.
       certifiers.remove(
-          certifiers.stream().filter(device -> !seniorDevices.contains(new MachineId(device))).findFirst().filter(device -> !device.equals(author)).orElse(certifiers.get(0)));
+          certifiers.stream()
+              .filter(device -> !seniorDevices.contains(new MachineId(device)))
+              .findFirst()
+              .filter(device -> !device.equals(author))
+              .orElse(certifiers.get(0)));
     }
     pending.clearCertifiers().addAllCertifiers(certifiers);
     return pending.setStoredByHosts(pending.getStoredByHosts() || notice.getStoredByHosts());

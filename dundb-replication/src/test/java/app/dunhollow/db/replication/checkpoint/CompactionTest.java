@@ -1,7 +1,5 @@
 package app.dunhollow.db.replication.checkpoint;
 
-import app.dunhollow.db.replication.state.CheckpointStore;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +9,6 @@ import app.dunhollow.db.replication.StorageStatus;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
-import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
@@ -22,20 +19,20 @@ import app.dunhollow.db.replication.proto.PendingCheckpoint;
 import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
+import app.dunhollow.db.replication.state.CheckpointStore;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompactionTest {
 
-  private static final FeatureSet FEATURES = FeatureSet.of(Feature.values());
   private static final long RETENTION_MILLIS = 600_000;
 
   private TestGroup group;
@@ -157,7 +154,7 @@ class CompactionTest {
   void keepsTheWholeLogOnAHostThatCanReturnToThePreviousRelease() {
     startGroup(3);
     TestMachine capped = group.hosts.remove(2);
-    capped.features = FEATURES.withMaxLevel(FeatureSet.BASE_LEVEL);
+    capped.features = FeatureSet.ALL.withMaxLevel(FeatureSet.BASE_LEVEL);
     capped.restartWith(capped.disk.copy());
     purge();
     group.waitUntilQuiet();
@@ -166,7 +163,7 @@ class CompactionTest {
 
   @Test
   void compactsAGroupOfOneDeviceWithoutPeers() {
-    group = new TestGroup(0, 50, FEATURES);
+    group = new TestGroup(0, 50);
     group.founder.writeRows("row", 10, 100);
     group.founder.replica.purge();
     group.founder.replica.flush();
@@ -187,7 +184,6 @@ class CompactionTest {
   }
 
   @Test
-  
   void demotedAdminForwardsAnotherWritersCommitAfterTheRetentionPeriod() {
     writeOnlyCopyOnDemotedAdmin();
 
@@ -212,7 +208,8 @@ class CompactionTest {
 
     founder.start();
 
-    group.assertWithin(60_000, () -> writers.stream().allMatch(writer -> countCommits(writer) == 0));
+    group.assertWithin(
+        60_000, () -> writers.stream().allMatch(writer -> countCommits(writer) == 0));
   }
 
   @Test
@@ -271,7 +268,7 @@ class CompactionTest {
   }
 
   private void startGroup(int hostCount) {
-    group = new TestGroup(hostCount, 50, FEATURES);
+    group = new TestGroup(hostCount, 50);
     founder = group.founder;
     member = group.addMember();
     founder.replica.setRetention(RETENTION_MILLIS / 1_000);

@@ -121,8 +121,10 @@ class ErasedLogTest {
   void erasesOnlyTheTipsOfAReplacedSnapshotItem() {
     List<EntryId> tips =
         List.of(
-            new EntryId(new ChainId(authors.get(0).getId(), false), 9, Bytes.generateRandom(random, 32)),
-            new EntryId(new ChainId(authors.get(1).getId(), false), 1, Bytes.generateRandom(random, 32)));
+            new EntryId(
+                new ChainId(authors.get(0).getId(), false), 9, Bytes.generateRandom(random, 32)),
+            new EntryId(
+                new ChainId(authors.get(1).getId(), false), 1, Bytes.generateRandom(random, 32)));
     log.appendSnapshot(1, Bytes.generateRandom(random, 32), tips);
     IntStream.range(0, 10).forEach(index -> appendEntry(1, Entry.KIND_COMMIT));
     reload();

@@ -78,6 +78,30 @@ class WrongSnapshotTest {
     assertThat(device.disk.getRows()).contains("wrong").containsAll(group.founder.disk.getRows());
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"WRITER", "READER"})
+  void deviceOfACompactedGroupRebuildsFromAReplayedSnapshot(Role role) {
+    group.founder.writeRows("erased", 3, 100);
+    purgeGroup();
+    TestMachine device = joinFromWrongSnapshot(role);
+
+    group.founder.writeRows("second", 20, 10_000);
+
+    group.assertWithin(7_200_000, () -> device.disk.getRows().equals(group.founder.disk.getRows()));
+    assertThat(device.disk.getRows()).doesNotContain("wrong");
+    purgeGroup();
+    group.assertWithin(60_000, () -> device.replica.getCheckpoints().hasErasedBeforeMillis());
+  }
+
+  private void purgeGroup() {
+    long erasedBeforeMillis = host.replica.getCheckpoints().getErasedBeforeMillis();
+    group.waitUntilQuiet();
+    group.founder.replica.purge();
+    group.founder.replica.flush();
+    group.assertWithin(
+        60_000, () -> host.replica.getCheckpoints().getErasedBeforeMillis() > erasedBeforeMillis);
+  }
+
   private TestMachine joinFromWrongSnapshot(Role role) {
     TestMachine damaged = group.addMember();
     Invitation invitation =

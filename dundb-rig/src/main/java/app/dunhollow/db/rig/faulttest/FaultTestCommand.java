@@ -96,6 +96,12 @@ public final class FaultTestCommand implements Callable<Integer> {
           "With mixed builds: upgrade all processes in this round, from 0, and lift the cap on the feature level in the next.")
   int upgradeRound = ReleaseSchedule.NO_UPGRADE;
 
+  @Option(
+      names = "--retention-s",
+      description =
+          "Retention period of the groups, after which checkpoints replace their commits; 0 for the default.")
+  int retentionSeconds;
+
   @Mixin LinkOptions linkOptions = new LinkOptions(50, 900);
 
   @Mixin TestbedOptions options = new TestbedOptions();
@@ -112,6 +118,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     requireAtLeast("--relays", relayCount, 1);
     requireAtLeast("--writes-per-second", writesPerSecond, 1);
     requireAtLeast("--upgrade-round", upgradeRound, 0);
+    requireAtLeast("--retention-s", retentionSeconds, 0);
     if (upgradeRound != ReleaseSchedule.NO_UPGRADE && !options.getBuilds().isMixed()) {
       throw new IllegalArgumentException(
           "--upgrade-round needs --build-hosts, --build-relays or --build-device-percent");
@@ -152,6 +159,7 @@ public final class FaultTestCommand implements Callable<Integer> {
           new ReleaseSchedule(oldBuild, upgradeRound, options.getBuilds().getNewDeviceOptions()));
     }
     HealObserver observer = new HealObserver(recorder);
+    workload.setRetentionSeconds(retentionSeconds);
     workload.foundIdleGroups(idleGroupCount);
     workload.foundRarelyUsedGroups(rarelyUsedGroupCount);
     boolean lastRound = false;
@@ -172,6 +180,13 @@ public final class FaultTestCommand implements Callable<Integer> {
       LOGGER.info("Round {} healed at {} ms", round, recorder.getTimeMicros() / 1_000);
       observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getUsedGroups());
       logEmulatorLoad(testbed);
+    }
+    if (retentionSeconds > 0) {
+      List<TestGroup> groups = workload.getAllGroups();
+      LOGGER.info(
+          "Erasure: groupCount={}, erasedGroupCount={}",
+          groups.size(),
+          groups.stream().filter(recorder::hasErasedCommits).count());
     }
   }
 

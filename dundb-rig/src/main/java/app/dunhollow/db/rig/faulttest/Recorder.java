@@ -131,6 +131,23 @@ final class Recorder {
     return exchange.body();
   }
 
+  /** The request fails while a machine of the group is capped at an earlier feature level. */
+  void trySetRetention(TestGroup group, int seconds) {
+    String path = ApiClient.getGroupPath(group.id, "retention");
+    sendRequest(
+        group.founder,
+        group.name,
+        client -> client.send("PUT", path, Map.of("retention_seconds", seconds)));
+  }
+
+  /** Returns whether the founder and its hosts have erased commits of {@code group}. */
+  boolean hasErasedCommits(TestGroup group) {
+    String path = ApiClient.getGroupPath(group.id, "storage");
+    return sendRequest(group.founder, group.name, client -> client.send("GET", path, null))
+        .body()
+        .hasNonNull("erased_before");
+  }
+
   Call removeMember(TestGroup group, EmulatedDevice member, String memberId) {
     String path = ApiClient.getGroupPath(group.id, "members/" + memberId);
     Call call =

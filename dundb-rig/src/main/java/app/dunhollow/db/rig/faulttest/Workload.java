@@ -45,6 +45,7 @@ final class Workload {
   private final List<CompletableFuture<Void>> generators = new ArrayList<>();
   private volatile int round;
   private volatile boolean running;
+  private int retentionSeconds;
 
   /** The first {@code hostedDeviceCount} of {@code devices} found hosted groups. */
   Workload(
@@ -63,6 +64,11 @@ final class Workload {
 
   static boolean isRemovalRound(int round) {
     return round % 2 == 1;
+  }
+
+  /** 0 leaves the groups at the default retention period. */
+  void setRetentionSeconds(int retentionSeconds) {
+    this.retentionSeconds = retentionSeconds;
   }
 
   List<TestGroup> getAllGroups() {
@@ -121,6 +127,13 @@ final class Workload {
       for (int index = 0; index < (round == 0 ? activeGroupCount : 1); index++) {
         foundGroup(devices.size() / 4);
       }
+    }
+    if (retentionSeconds > 0) {
+      getUsedGroups()
+          .forEach(
+              group ->
+                  generators.add(
+                      Tasks.runAsync(() -> recorder.trySetRetention(group, retentionSeconds))));
     }
     startGenerator(writesPerSecond, this::writeToRandomGroup);
     startGenerator(

@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * all.
  */
 final class MixedReleases {
-  private static final FeatureSet LATEST =
-      FeatureSet.of(app.dunhollow.db.replication.feature.Feature.values());
 
   private final World world;
   private final Map<SimulatedMachine, FeatureSet> features = new HashMap<>();
@@ -24,13 +22,13 @@ final class MixedReleases {
   /** Null without {@link Feature#MIXED_RELEASES}, and after the last heal. */
   private @Nullable Choices choices;
 
-  private FeatureSet newFeatures = LATEST;
+  private FeatureSet newFeatures = FeatureSet.ALL;
 
   MixedReleases(World world) {
     this.world = world;
     choices = world.findChoices(Feature.MIXED_RELEASES).orElse(null);
     if (choices != null && choices.drawPercent(50)) {
-      newFeatures = LATEST.withMaxLevel(FeatureSet.BASE_LEVEL);
+      newFeatures = FeatureSet.ALL.withMaxLevel(FeatureSet.BASE_LEVEL);
     }
   }
 
@@ -57,15 +55,15 @@ final class MixedReleases {
 
   /** Precedes each heal but the last. An old device cannot converge in a group that has risen. */
   void upgradeUnlessCapped() {
-    if (newFeatures.equals(LATEST)) {
-      world.getMachines().forEach(machine -> restartWith(machine, LATEST));
+    if (newFeatures.equals(FeatureSet.ALL)) {
+      world.getMachines().forEach(machine -> restartWith(machine, FeatureSet.ALL));
     }
   }
 
   /** Precedes the last heal. */
   void finishRollout() {
     choices = null;
-    newFeatures = LATEST;
+    newFeatures = FeatureSet.ALL;
     upgradeUnlessCapped();
   }
 

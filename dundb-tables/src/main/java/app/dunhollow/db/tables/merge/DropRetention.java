@@ -89,12 +89,6 @@ public final class DropRetention {
     return rows;
   }
 
-  /** Makes the retention of each dropped table start at {@code wallMillis}. */
-  public void startAllAt(long wallMillis) {
-    listRetainedTables()
-        .forEach(tableId -> store.writeProperty(getStartProperty(tableId), wallMillis));
-  }
-
   /** Starts the retention of the hidden rows of {@code tableId} again. */
   public void retainRows(ByteString tableId) {
     store.writeProperty(getRetainedProperty(tableId), "retained");
