@@ -97,6 +97,15 @@ public final class Coverage {
     return position;
   }
 
+  /** Returns whether every entry that both {@code first} and {@code second} cover is covered. */
+  public boolean containsIntersection(Coverage first, Coverage second) {
+    return IntStream.range(0, ancestry.getBranchCount())
+        .allMatch(
+            branch ->
+                getSequence(branch)
+                    >= Math.min(first.getSequence(branch), second.getSequence(branch)));
+  }
+
   /** Returns whether every erased entry is covered. */
   public boolean containsErasedEntries() {
     return IntStream.range(0, ancestry.getBranchCount())

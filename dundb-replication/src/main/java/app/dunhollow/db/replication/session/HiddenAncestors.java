@@ -71,6 +71,7 @@ public final class HiddenAncestors implements SyncComponent {
       EntryId first = findFirstOfOneBranch(candidates);
       if (first != null
           && !coverage.containsEntry(tip)
+          && !hasAncestorOutside(tip, first, coverage)
           && !(state.getMachine().hasKey(tip.chain().author()) && canDeliver(tip.chain()))) {
         descendants.put(tip, first);
       }
@@ -206,8 +207,21 @@ public final class HiddenAncestors implements SyncComponent {
   }
 
   private boolean isProvedAncestor(EntryId ancestor, EntryId descendant) {
+    return computeAncestors(descendant).containsEntry(ancestor);
+  }
+
+  /**
+   * Returns whether a snapshot with {@code coverage} holds an ancestor of {@code tip} on another
+   * branch than {@code descendant}. Its rows then prove nothing about the ancestors of that entry.
+   */
+  private boolean hasAncestorOutside(EntryId tip, EntryId descendant, Coverage coverage) {
+    return !computeAncestors(descendant).containsIntersection(computeAncestors(tip), coverage);
+  }
+
+  private Coverage computeAncestors(EntryId id) {
     Coverage coverage = new Coverage(state.getAncestry());
-    return coverage.addEntry(descendant) && coverage.containsEntry(ancestor);
+    coverage.addEntry(id);
+    return coverage;
   }
 
   /** Returns whether {@code snapshot} and the commits outside {@code coverage} yield the tables. */
