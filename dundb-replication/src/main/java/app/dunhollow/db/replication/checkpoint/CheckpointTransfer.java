@@ -197,6 +197,7 @@ final class CheckpointTransfer {
       // A peer answers once it has the proposal, which precedes this query in an active session.
       if (session.isTrusted()
           && session.isActive()
+          && !session.isServingJoin()
           && session.getChannel().hasFeature(Feature.CHECKPOINTS)
           && (missing || session.isPeerHost())) {
         Query sent = sentQueries.get(key);

@@ -8,6 +8,8 @@ import app.dunhollow.db.replication.channel.LastError;
 import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.log.EntryItem;
+import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
 import app.dunhollow.db.replication.membership.Membership;
@@ -30,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Acts on one peer's report of the commits and snapshots that it has refused. A device never
- * discards its own, or those that it stored as a writer. A reader delivers those of a former writer
- * only with a writer's signature, so it keeps the others only while it has one, or a connected host
- * or writer holds them too. See journal/late-entries.md.
+ * discards its own, or those that it stored as a writer, except checkpoint notices. A reader
+ * delivers those of a former writer only with a writer's signature, so it keeps the others only
+ * while it has one, or a connected host or writer holds them too. See journal/late-entries.md.
  */
 public final class RefusedItems {
   private static final long PROOF_RETRY_MILLIS = 1_000;
@@ -102,7 +104,10 @@ public final class RefusedItems {
     if (!report.getQuotaMessage().isEmpty()) {
       lastError.set(new ReplicaError(HostQuota.EXCEEDED_CODE, report.getQuotaMessage()));
     } else if (state.listOwnChains(false).stream()
-        .anyMatch(chain -> report.getAuthorsList().contains(chain.author().bytes()))) {
+        .anyMatch(
+            chain ->
+                report.getAuthorsList().contains(chain.author().bytes())
+                    && !hasOnlyNotices(chain.author(), refusedItems.get(chain.author())))) {
       lastError.set(
           new ReplicaError(
               "WRITES_REFUSED",
@@ -110,7 +115,13 @@ public final class RefusedItems {
     } else if (!state.isHost()) {
       firstItems = refusedItems;
       long writerPosition = ForgetCheck.findLastWriterPosition(state);
-      hasConfirmedItem = firstItems.values().removeIf(item -> item.getPosition() <= writerPosition);
+      hasConfirmedItem =
+          firstItems
+              .entrySet()
+              .removeIf(
+                  item ->
+                      item.getValue().getPosition() <= writerPosition
+                          && !hasOnlyNotices(item.getKey(), item.getValue()));
     }
   }
 
@@ -151,7 +162,7 @@ public final class RefusedItems {
     firstItems.forEach(
         (author, item) -> {
           if (!membership.isTrustedForwarder(author)
-              && !state.getMachine().hasKey(author)
+              && (!state.getMachine().hasKey(author) || hasOnlyNotices(author, item))
               && !receipts.isAttested(item.getHash())
               && !isHeldByAttestingPeer(item, peerInstance)) {
             firstPositions.put(author, item.getPosition());
@@ -160,6 +171,41 @@ public final class RefusedItems {
     if (!firstPositions.isEmpty()) {
       loop.execute(() -> state.getRewrite().discardItems(firstPositions));
     }
+  }
+
+  /**
+   * Returns whether the items of {@code author} from {@code firstItem} on are notices, which hold
+   * no rows.
+   */
+  private boolean hasOnlyNotices(MachineId author, @Nullable LogItem firstItem) {
+    EntryLog log = state.getLog();
+    if (firstItem == null) {
+      return false;
+    }
+    for (long position = firstItem.getPosition();
+        position <= log.getEnd();
+        position = log.getItemEnd(position) + 1) {
+      LogItem item = log.findIntactItem(position);
+      if (item instanceof EntryItem entry) {
+        if (state
+                .getAncestry()
+                .getLastId(entry.getBranch())
+                .chain()
+                .equals(new ChainId(author, false))
+            && !entry.parseEntry(state.getGroupId()).isNotice()) {
+          return false;
+        }
+      } else if (!(item instanceof SnapshotItem snapshot)
+          || state
+              .getSnapshots()
+              .getBySlot(snapshot.getSlot())
+              .getManifest()
+              .getAuthor()
+              .equals(author)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isProofDue(MachineId author, LogItem firstItem) {

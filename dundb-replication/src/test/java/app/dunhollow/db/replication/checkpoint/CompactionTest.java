@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.StorageStatus;
 import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Retention;
@@ -213,6 +216,61 @@ class CompactionTest {
   }
 
   @Test
+  void demotedWriterDiscardsItsRefusedNotices() {
+    startGroup(1);
+    TestMachine reader = group.addMember(founder, Role.READER);
+    group.waitUntilQuiet();
+    group.partition(List.of(member, reader), List.of(founder, group.hosts.get(0)));
+    founder.changeRole(member, Role.READER);
+    group.assertWithin(
+        2 * RETENTION_MILLIS, () -> member.replica.getCheckpoints().getPendingCount() > 0);
+
+    group.network.healAllLinks();
+
+    group.scheduler.advanceTime(60_000);
+    assertThat(member.getStatus().state()).isEqualTo(JoinState.READ_ONLY);
+    assertThat(member.getStatus().lastError()).isNull();
+    assertThat(member.getStatus().replicated()).isTrue();
+    assertThat(member.getStatus().unreplicatedCommitCount()).isZero();
+    assertThat(member.disk.getRows()).isEqualTo(founder.disk.getRows());
+  }
+
+  @Test
+  void infersNoAncestryBetweenTwoBranchesThatACheckpointContains() {
+    startGroup(0);
+    TestMachine carrier = group.addMember();
+    TestMachine lagging = group.addMember();
+    group.waitUntilQuiet();
+    TestMachine clone = group.startClone(founder);
+    group.partition(List.of(founder, member, carrier), List.of(clone, lagging));
+    founder.writeRow("first branch");
+    clone.writeRows("second branch", 5, 100);
+    group.scheduler.advanceTime(30_000);
+    connectOnly(clone, carrier);
+    // Like a notice, this commit changes no row.
+    founder.writeRow("first branch");
+    group.assertWithin(30_000, () -> clone.disk.getRows().contains("first branch"));
+    clone.replica.purge();
+    clone.replica.flush();
+    group.assertWithin(60_000, () -> countCommits(carrier) == 0);
+    founder.powerOff();
+    clone.powerOff();
+    // A session that survives the cut would still deliver the commits.
+    group.scheduler.advanceTime(30_000);
+    connectOnly(member, carrier);
+    group.assertWithin(60_000, () -> member.disk.getRows().equals(carrier.disk.getRows()));
+    group.scheduler.advanceTime(10_000);
+
+    Coverage secondBranch = new Coverage(readLog(member).getAncestry());
+    readLog(lagging).getAncestry().getTipsAfter(0).forEach(secondBranch::addEntry);
+    assertThat(readLog(founder).getAncestry().getTips(new ChainId(founder.identity.getId(), false)))
+        .isNotEmpty()
+        .noneMatch(secondBranch::containsEntry);
+    connectOnly(member, lagging);
+    group.assertWithin(30_000, () -> lagging.disk.getRows().contains("first branch"));
+  }
+
+  @Test
   void purgeOfAJuniorAdminEndsOnceTheMostSeniorOneHasCertifiedIt() {
     startGroup(0);
     TestMachine junior = group.addMember(founder, Role.ADMIN);
@@ -289,6 +347,12 @@ class CompactionTest {
     group.assertWithin(30_000, () -> member.getStatus().replicated());
     member.powerOff();
     return junior;
+  }
+
+  private void connectOnly(TestMachine first, TestMachine second) {
+    group.network.isolateMachine(first.transport);
+    group.network.isolateMachine(second.transport);
+    group.network.healLinks(first.transport, second.transport);
   }
 
   private void purge() {
