@@ -48,7 +48,7 @@ final class DeviceReplica extends SimulatedReplica {
   private boolean reader;
   private long observedCommitCount = -1;
 
-  /** Set during the one call in which {@link RowCorruptor} makes the device meet its damage. */
+  /** Set for the one instant in which {@link RowCorruptor} makes the device meet its damage. */
   boolean expectsStorageFailure;
 
   DeviceReplica(SimulatedDevice device, Observations observations) {

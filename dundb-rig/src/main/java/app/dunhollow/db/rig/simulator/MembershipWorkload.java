@@ -131,11 +131,14 @@ final class MembershipWorkload {
     for (DeviceReplica admin : group.getDevices()) {
       if (admin.canAdminister()) {
         for (MachineId device : MembershipChecker.listUnconfirmed(admin.getMembership())) {
-          appendRecord(
-              admin,
-              "confirms " + device,
-              createEditor(admin).createConfirmation(device),
-              RareState.DEVICE_CONFIRMED);
+          ByteString confirmation;
+          try {
+            confirmation = createEditor(admin).createConfirmation(device);
+          } catch (PermissionDeniedException e) {
+            // The device would outrank this admin, so only a more senior one may confirm it.
+            continue;
+          }
+          appendRecord(admin, "confirms " + device, confirmation, RareState.DEVICE_CONFIRMED);
           confirmed = true;
         }
       }
