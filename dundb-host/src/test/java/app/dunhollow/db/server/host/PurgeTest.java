@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -180,7 +181,7 @@ class PurgeTest {
     Group group = foundGroup();
     String value = generateValue();
     group.execute(INSERT, "row", value);
-    group.awaitReplicated(TIMEOUT);
+    waitUntil(() -> Objects.equals(group.getStatus().featureLevel(), 2));
     group.migrate("delete-all", "DELETE FROM notes");
     Instant purgedAt = Instant.now();
     group.purge();
