@@ -1,9 +1,9 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.runtime.Clock;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 
 /**
  * The part of a host's disk that no commit or snapshot may use. RocksDB refuses all writes once one
@@ -23,15 +23,19 @@ final class DiskReserve {
 
   private static final long MEASUREMENT_INTERVAL_MILLIS = 100;
 
-  private final File directory;
+  private final LongSupplier usableBytes;
   private final long writeBufferBytes;
   private final boolean measurable;
   private final AtomicLong freeBytes = new AtomicLong();
   private volatile long nextMeasurementMillis = Long.MIN_VALUE;
 
   DiskReserve(Path directory) {
-    this.directory = directory.toFile();
-    long totalBytes = this.directory.getTotalSpace();
+    this(directory.toFile().getTotalSpace(), directory.toFile()::getUsableSpace);
+  }
+
+  /** A {@code totalBytes} of 0 stands for a disk of unknown size. */
+  DiskReserve(long totalBytes, LongSupplier usableBytes) {
+    this.usableBytes = usableBytes;
     measurable = totalBytes > 0;
     writeBufferBytes =
         measurable
@@ -52,7 +56,7 @@ final class DiskReserve {
     if (nowMillis >= nextMeasurementMillis) {
       freeBytes.set(
           measurable
-              ? directory.getUsableSpace() - RESERVED_BUFFER_COUNT * writeBufferBytes
+              ? usableBytes.getAsLong() - RESERVED_BUFFER_COUNT * writeBufferBytes
               : Long.MAX_VALUE);
       nextMeasurementMillis = nowMillis + MEASUREMENT_INTERVAL_MILLIS;
     }
@@ -61,7 +65,7 @@ final class DiskReserve {
 
   /** Returns the free space, the reserve included. */
   long getUsableBytes() {
-    return measurable ? directory.getUsableSpace() : Long.MAX_VALUE;
+    return measurable ? usableBytes.getAsLong() : Long.MAX_VALUE;
   }
 
   void recordWrite(long byteCount) {

@@ -26,6 +26,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -114,10 +115,14 @@ public final class RocksDbEngine implements HostStorage {
 
   /** Opens or creates the database in {@code directory}. */
   public RocksDbEngine(Path directory) {
+    this(directory, DiskReserve::new);
+  }
+
+  RocksDbEngine(Path directory, Function<Path, DiskReserve> createReserve) {
     this.directory = directory;
     loadNativeLibrary(directory);
     nativeDirectory = new NativeDirectory(directory);
-    disk = new DiskReserve(directory);
+    disk = createReserve.apply(directory);
     syncedWrite = registerResource(new WriteOptions()).setSync(true);
     unsyncedWrite = registerResource(new WriteOptions());
     unloggedWrite = registerResource(new WriteOptions()).setDisableWAL(true);
@@ -233,6 +238,7 @@ public final class RocksDbEngine implements HostStorage {
             }
             runWrite(() -> database.write(options, batch));
             disk.recordWrite(batch.getDataSize());
+            fileEraser.recordWrite(batch.getDataSize());
             if (erases) {
               fileEraser.recordErasure();
             }
@@ -354,6 +360,8 @@ public final class RocksDbEngine implements HostStorage {
         .setEnableBlobFiles(true)
         .setMinBlobSize(MIN_BLOB_BYTES)
         .setEnableBlobGarbageCollection(true)
+        // The copy of one file must fit into the reserve.
+        .setBlobFileSize(2 * disk.getWriteBufferBytes())
         .setMaxOpenFiles(DescriptorBudget.forThisProcess().getStorageFileCount())
 
         // Otherwise each group commit waits until all of its writers have had a core.
@@ -367,6 +375,9 @@ public final class RocksDbEngine implements HostStorage {
         // Otherwise a refill would evict the groups in use from the page cache.
         .setUseDirectIoForFlushAndCompaction(DirectIoProbe.isSupported(directory))
         .setBytesPerSync(BYTES_PER_SYNC)
+        // Otherwise the last scan of a rewritten version deletes its files, for up to half a
+        // second.
+        .setAvoidUnnecessaryBlockingIO(true)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setKeepLogFileNum(INFO_LOG_FILE_COUNT)
         .setTableFormatConfig(

@@ -10,10 +10,10 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -25,12 +25,6 @@ import org.slf4j.LoggerFactory;
  * within seconds on a small host, and within a day on a large one. Thread-safe.
  */
 final class RocksDbFileEraser implements AutoCloseable {
-  /**
-   * RocksDB's default: an ordinary compaction moves the live values of this share of the blob
-   * files.
-   */
-  private static final double DEFAULT_BLOB_CUTOFF = 0.25;
-
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbFileEraser.class);
 
   /** Exists from an erasure until the end of the rewrite that follows it. */
@@ -53,11 +47,12 @@ final class RocksDbFileEraser implements AutoCloseable {
   private static final long MAX_WRITE_DELAY_MILLIS = 60_000;
 
   private static final long RETRY_MILLIS = 60_000;
-  private static final int MAX_BLOB_PASS_COUNT = 16;
 
   private final RocksDB database;
   private final Path pendingFile;
   private final DiskReserve disk;
+  private final RocksDbBlobCollector blobs;
+  private final AtomicLong unreviewedBytes = new AtomicLong();
   private final BooleanSupplier isImporting;
   private final CompactRangeOptions options =
       new CompactRangeOptions()
@@ -85,6 +80,7 @@ final class RocksDbFileEraser implements AutoCloseable {
     this.database = database;
     this.disk = disk;
     pendingFile = directory.resolve(PENDING_FILE);
+    blobs = new RocksDbBlobCollector(database, directory, disk);
     long byteCount =
         database.getLongProperty("rocksdb.total-sst-files-size")
             + database.getLongProperty("rocksdb.total-blob-file-size");
@@ -94,6 +90,7 @@ final class RocksDbFileEraser implements AutoCloseable {
       nextRewriteMillis = Math.min(nextRewriteMillis, getNowMillis() + MAX_PAUSE_MILLIS / 24);
       recordErasure(0);
     }
+    reviewSpace();
   }
 
   /**
@@ -116,6 +113,24 @@ final class RocksDbFileEraser implements AutoCloseable {
    */
   void recordErasure() {
     recordErasure(Clock.SYSTEM.getWallMillis());
+  }
+
+  /** Call after each write of {@code byteCount} bytes. */
+  void recordWrite(long byteCount) {
+    if (unreviewedBytes.addAndGet(byteCount) >= disk.getWriteBufferBytes()) {
+      unreviewedBytes.set(0);
+      reviewSpace();
+    }
+  }
+
+  private void reviewSpace() {
+    try {
+      if (blobs.reviewSpace()) {
+        recordErasure();
+      }
+    } catch (RocksDBException e) {
+      LOG.warn("Cannot adapt the compactions to the free space: cause={}", e.getMessage());
+    }
   }
 
   /** See {@code GroupStore.getFilesErasedAtMillis}. */
@@ -214,55 +229,17 @@ final class RocksDbFileEraser implements AutoCloseable {
     return false;
   }
 
-  /**
-   * The first pass deletes the blob files without a live value, and needs little space. Each later
-   * one moves the live values of as many of the oldest blob files as fit on the disk.
-   */
   private boolean tryRewriteFiles() {
     try {
-      try {
-        compactFiles(0);
-        if (database.getLongProperty("rocksdb.live-blob-file-garbage-size") == 0) {
-          return true;
-        }
-        long passCount = 1 + 2 * countLiveBlobBytes() / Math.max(1, disk.getUsableBytes());
-        if (passCount > MAX_BLOB_PASS_COUNT) {
-          LOG.warn(
-              "Erased values stay in the files until the disk has more space: usableBytes={}",
-              disk.getUsableBytes());
-          return false;
-        }
-        // Each pass rounds its share of the files down.
-        for (long pass = passCount == 1 ? 1 : 2 * passCount; pass > 0; pass--) {
-          compactFiles(1.0 / passCount);
-        }
-        return passCount == 1
-            || database.getLongProperty("rocksdb.live-blob-file-garbage-size") == 0;
-      } finally {
-        setBlobCutoff(DEFAULT_BLOB_CUTOFF);
-      }
+      // A compaction first flushes the memtables, which deletes their log.
+      return blobs.collectGarbage(
+          () -> database.compactRange(database.getDefaultColumnFamily(), null, null, options));
     } catch (RocksDBException e) {
       if (!options.canceled()) {
         LOG.warn("Cannot rewrite the files after an erasure: cause={}", e.getMessage());
       }
       return false;
     }
-  }
-
-  private long countLiveBlobBytes() throws RocksDBException {
-    return database.getLongProperty("rocksdb.live-blob-file-size")
-        - database.getLongProperty("rocksdb.live-blob-file-garbage-size");
-  }
-
-  /** It first flushes the memtables, which deletes their log. */
-  private void compactFiles(double blobCutoff) throws RocksDBException {
-    setBlobCutoff(blobCutoff);
-    database.compactRange(database.getDefaultColumnFamily(), null, null, options);
-  }
-
-  private void setBlobCutoff(double cutoff) throws RocksDBException {
-    database.setOptions(
-        MutableColumnFamilyOptions.builder().setBlobGarbageCollectionAgeCutoff(cutoff).build());
   }
 
   private static long computePauseMillis(long durationMillis) {
