@@ -245,20 +245,28 @@ class NamedMigrationRaceTest extends TwoDeviceFixture {
     assertThat(listConflicts(first)).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail("The snapshot does not say that the edit preceded the input's arrival")
-  void lateEditIsListedFromASnapshotThatHasIt() {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void lateEditIsListedFromASnapshotThatHasIt(boolean authorMigrates, boolean isConverted) {
     executeSynced("CREATE TABLE t (id INTEGER PRIMARY KEY, hours); INSERT INTO t VALUES (1, 1)");
     second.execute("UPDATE t SET hours = 2");
     clock.wallMillis += 60_000;
     first.migrate("2", TO_MINUTES);
     first.execute("UPDATE t SET minutes = 30");
     first.receiveFrom(second);
-    first.migrateLateRows();
+    if (isConverted) {
+      first.migrateLateRows();
+    }
+    if (authorMigrates) {
+      second.migrate("2", TO_MINUTES);
+    }
 
     TestSnapshot.build(first, 100).installInto(second);
+    exchangeAndMigrate();
 
-    assertThat(listConflicts(second)).isNotEmpty();
+    assertThat(second.database.listConflicts())
+        .extracting(conflict -> conflict.kind() + " " + conflict.lostValues())
+        .containsExactly("OVERWRITTEN {hours=2}");
   }
 
   @ParameterizedTest

@@ -328,7 +328,11 @@ public final class MigrationBacklog {
                   && edit.version().isAfter(basis)
                   && (inputs.isPending()
                       || isUnseenRun(
-                          result, change.cells().get(markColumnId), inputs, causality))) {
+                          result,
+                          change.cells().get(markColumnId),
+                          RuleInputs.toOutputBit(rule, outputId),
+                          inputs,
+                          causality))) {
                 for (String inputId : rule.inputIds().values()) {
                   Optional.ofNullable(before.cells().get(inputId))
                       .filter(cell -> cell.version().equals(basis))
@@ -340,10 +344,14 @@ public final class MigrationBacklog {
       return values;
     }
 
-    /** A commit names the run that it overwrites, and a snapshot has the mark of its latest one. */
+    /**
+     * A commit names the run that it overwrites. A snapshot has the mark of its latest one, which
+     * says whether the edit preceded it.
+     */
     private static boolean isUnseenRun(
         @Nullable Cell result,
         @Nullable Cell incomingMark,
+        long outputBit,
         RuleInputs inputs,
         Causality causality) {
       if (causality instanceof RowUpdate update) {
@@ -356,7 +364,8 @@ public final class MigrationBacklog {
       return causality instanceof SnapshotCausality
           && mark != null
           && incomingMark != null
-          && mark.version().salt() != incomingMark.version().salt();
+          && (mark.version().salt() != incomingMark.version().salt()
+              || (incomingMark.value() instanceof Long skipped && (skipped & outputBit) != 0));
     }
 
     /** See {@link NamedMigrations#listCounterSources}. */

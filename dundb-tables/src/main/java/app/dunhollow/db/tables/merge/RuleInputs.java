@@ -17,6 +17,7 @@ import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -99,6 +100,14 @@ public final class RuleInputs {
       }
     }
     return keys;
+  }
+
+  /**
+   * Returns the bit by which an UPDATE's mark says that an edit has kept a result from being set.
+   */
+  public static long toOutputBit(RowRule rule, String storedId) {
+    int index = new ArrayList<>(rule.outputIds().values()).indexOf(storedId);
+    return index < Long.SIZE ? 1L << index : 0;
   }
 
   /** Returns whether the row has an earlier input from which its results do not derive. */

@@ -78,6 +78,7 @@ final class ColumnResults {
     RowState increments = RowState.EMPTY;
     // An edit that a result replaces is not named, so that its author gets a conflict.
     Set<Integer> overwritten = new HashSet<>();
+    long skippedOutputs = 0;
     int outputIndex = 0;
     for (Map.Entry<String, String> output : rule.outputIds().entrySet()) {
       Object value = values.next();
@@ -94,12 +95,14 @@ final class ColumnResults {
         if (replaced != null && inputs.isEarlier(replaced.version())) {
           overwritten.add(replaced.version().computeFingerprint());
         }
+      } else if (isPending) {
+        skippedOutputs |= RuleInputs.toOutputBit(rule, output.getValue());
       }
       outputIndex++;
     }
     cells.putAll(increments.cells());
     if (isPending) {
-      cells.put(markColumnId, new Cell(version, null));
+      cells.put(markColumnId, new Cell(version, skippedOutputs == 0 ? null : skippedOutputs));
     }
     return cells.isEmpty()
         ? List.of()
