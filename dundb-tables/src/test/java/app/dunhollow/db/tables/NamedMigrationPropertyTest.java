@@ -63,6 +63,16 @@ class NamedMigrationPropertyTest {
   private final int[] versions = new int[DEVICE_COUNT];
   private int areaVersion = Integer.MAX_VALUE;
 
+  private boolean variesStatements;
+
+  @ParameterizedTest
+  @MethodSource(Seeds.SOURCE)
+  void runsWithOtherStatementsOfEqualEffectCoincide(long seed, @TempDir Path directory)
+      throws SQLException {
+    variesStatements = true;
+    rowsEqualOneRunOnSqlite(seed, directory);
+  }
+
   @ParameterizedTest
   @MethodSource(Seeds.SOURCE)
   void rowsEqualOneRunOnSqlite(long seed, @TempDir Path directory) throws SQLException {
@@ -211,7 +221,13 @@ class NamedMigrationPropertyTest {
   private void upgradeDevice(TestDevice device, int index, int version) {
     if (version > versions[index]) {
       for (int number = 0; number < version; number++) {
-        device.migrate("m" + number, migrations.get(number));
+        String script = migrations.get(number);
+        if (variesStatements) {
+          script =
+              "DELETE FROM tasks WHERE 0;".repeat((index + number) % 3)
+                  + script.replace(" tasks", " ".repeat(index) + " tasks");
+        }
+        device.migrate("m" + number, script);
       }
       versions[index] = version;
       TwoDeviceFixture.ensureSchema(device, listSchema(version));

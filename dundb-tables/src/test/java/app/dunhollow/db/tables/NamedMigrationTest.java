@@ -462,6 +462,7 @@ class NamedMigrationTest extends TwoDeviceFixture {
         "INSERT INTO t (name) SELECT (SELECT 1 + max(minutes)) FROM tasks | use max",
         "INSERT INTO t (name) SELECT tag FROM json_each('[1]') LEFT JOIN tasks ON minutes = value | read tasks in a join",
         "INSERT INTO t (name) SELECT tag FROM tasks RIGHT JOIN json_each('[1]') ON minutes = value | use RIGHT JOIN",
+        "UPDATE OR IGNORE tasks SET minutes = -1 | select the rows with WHERE",
         "REPLACE INTO t (name) SELECT tag FROM tasks | replace rows",
         "INSERT INTO tasks (id) SELECT tag FROM tasks | into that table",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t (name, at DEFAULT CURRENT_TIMESTAMP); INSERT INTO t (name) SELECT tag FROM tasks | which is no constant",

@@ -92,6 +92,11 @@ public final class RuleFactory {
   /** {@code convertedIds} has the new stored id of each assigned column that has values. */
   public RowRule createUpdateRule(ParsedStatement statement, Map<String, String> convertedIds) {
     CatalogTable table = checkRowStatement(statement);
+    if (Set.of("ignore", "replace").contains(statement.conflictPolicy())) {
+      throw RuleGuard.createRefusal(
+          "use OR IGNORE or OR REPLACE in an UPDATE, because its results are not checked",
+          "select the rows with WHERE");
+    }
     List<Column> outputs = listAssignedColumns(statement, table);
     Map<String, String> outputIds = new LinkedHashMap<>();
     outputs.forEach(
