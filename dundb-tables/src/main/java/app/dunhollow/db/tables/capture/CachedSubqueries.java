@@ -5,33 +5,20 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.Token;
 import app.dunhollow.db.tables.sql.TokenStream;
 import app.dunhollow.db.tables.storage.SqlConnection;
-import app.dunhollow.db.tables.storage.ValueFunction;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates the uncorrelated subqueries of an upsert once, as SQLite does, although each of its
- * rows runs as a separate statement. The first evaluation saves the subquery's row in the {@link
- * WriteFrame}. An IN list is not saved; SQLite may read that from an index for each row too.
+ * rows runs as a separate statement. The first evaluation saves the subquery's row by the {@link
+ * SubqueryRowFunction}. An IN list is not saved; SQLite may read that from an index for each row
+ * too.
  */
 final class CachedSubqueries {
 
-  /** Takes a subquery's number. Returns 1 before its first evaluation, and 0 afterward. */
-  private static final String START_FUNCTION = Names.INTERNAL_PREFIX + "start_subquery";
-
-  /** Takes a subquery's number and the values of its row, and returns true. */
-  private static final String SAVE_FUNCTION = Names.INTERNAL_PREFIX + "save_subquery";
-
-  /**
-   * Takes a subquery's number and a column's index. Without one, it returns whether it has a row.
-   */
-  private static final String READ_FUNCTION = Names.INTERNAL_PREFIX + "read_subquery";
-
   /** SQLite passes at most 100 arguments to a function. */
-  private static final int MAX_COLUMN_COUNT = 99;
+  private static final int MAX_COLUMN_COUNT = 98;
 
   private final SqlConnection connection;
   private final boolean isInTrigger;
@@ -48,41 +35,6 @@ final class CachedSubqueries {
     List<String> rewritten = new ArrayList<>(statements);
     rewritten.replaceAll(new CachedSubqueries(connection, isInTrigger)::rewriteStatement);
     return rewritten;
-  }
-
-  static void registerFunctions(SqlConnection connection, TriggerStack stack) {
-    connection.createFunction(
-        START_FUNCTION,
-        new ValueFunction() {
-          @Override
-          protected void xFunc() throws SQLException {
-            Map<Integer, List<@Nullable Object>> rows = stack.getFrame().getSubqueryRows();
-            result(rows.putIfAbsent(value_int(0), List.of()) == null ? 1 : 0);
-          }
-        });
-    connection.createFunction(
-        SAVE_FUNCTION,
-        new ValueFunction() {
-          @Override
-          protected void xFunc() throws SQLException {
-            List<@Nullable Object> row = new ArrayList<>();
-            for (int index = 1; index < args(); index++) {
-              row.add(readArgument(index));
-            }
-            stack.getFrame().getSubqueryRows().put(value_int(0), row);
-            result(1);
-          }
-        });
-    connection.createFunction(
-        READ_FUNCTION,
-        new ValueFunction() {
-          @Override
-          protected void xFunc() throws SQLException {
-            List<@Nullable Object> row =
-                stack.getFrame().getSubqueryRows().getOrDefault(value_int(0), List.of());
-            setResult(args() == 1 ? (Object) (long) row.size() : row.get(value_int(1)));
-          }
-        });
   }
 
   private String rewriteStatement(String sql) {
@@ -164,16 +116,16 @@ final class CachedSubqueries {
 
   /** A scalar subquery has the value of its first row, and the affinity of its last SELECT. */
   private static String toCachedSql(String querySql, List<String> names, int number) {
-    String read = READ_FUNCTION + "(" + number;
+    String read = SubqueryRowFunction.startCall(SubqueryRowFunction.READ, number);
     String namesSql = String.join(", ", names);
     return String.format(
         "(WITH _dundb_first (%s) AS MATERIALIZED (%s LIMIT %s) SELECT %s WHERE %s) UNION ALL SELECT * FROM _dundb_first WHERE %s)",
         namesSql,
         querySql,
-        START_FUNCTION + "(" + number + ")",
+        SubqueryRowFunction.startCall(SubqueryRowFunction.START, number) + ")",
         Names.joinSql(names, ", ", name -> read + ", " + names.indexOf(name) + ")"),
         read,
-        SAVE_FUNCTION + "(" + number + ", " + namesSql + ")");
+        SubqueryRowFunction.startCall(SubqueryRowFunction.SAVE, number) + ", " + namesSql + ")");
   }
 
   /**

@@ -80,7 +80,7 @@ public final class ChangeRecorder {
   public ChangeRecorder(SqlConnection connection) {
     stack = new TriggerStack(connection, () -> requireNonNull(triggers));
     new ConflictPolicies(stack).registerFunctions(connection);
-    CachedSubqueries.registerFunctions(connection, stack);
+    connection.createFunction(SubqueryRowFunction.NAME, new SubqueryRowFunction(stack));
     connection.createFunction(UnchangedColumns.FUNCTION, new UnchangedColumns(stack));
     connection.createFunction(
         Names.MODE_FUNCTION,

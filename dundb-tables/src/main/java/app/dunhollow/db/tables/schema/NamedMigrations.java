@@ -30,6 +30,11 @@ public final class NamedMigrations {
 
   private NamedMigrations(List<MigrationRecord> records) {
     this.records = records;
+    if (records.isEmpty()) {
+      // Each open creates this instance, and a cold JVM would link the lambdas below for it.
+      ruleRecords = records;
+      return;
+    }
     List<MigrationRecord> sorted = new ArrayList<>(new LinkedHashSet<>(records));
     sorted.sort(Comparator.comparingInt(MigrationRecord::ordinal));
     sorted.forEach(record -> ordinals.putIfAbsent(record.name(), record.ordinal()));
