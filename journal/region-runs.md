@@ -113,3 +113,33 @@ The limit for the storm is 38,500 devices with 1.6 groups at about 0.5 ms each, 
 the network's. But a busier host batches better, and those runs overstated the fan-out: 61% of their devices were connected, so each commit had 20 deliveries. The
 target has 550,000 of about 27 million. These runs use 400,000 groups, of whose devices 30% are connected at the peak; more would not fit the setup's time.
 Then, at the highest load that leaves room for the loss of a zone: which events does the fleet survive, before and after the changes to dials, repair and refill?
+
+### Before: commit 891e8beb
+
+Nine hosts and 18 generators of 8 virtual cores, EPYC 7003, with 50 ms of one-way delay. One run, in which the load rose in steps. Each step also connected its further
+137,500 devices within 15 s, which is about 9,000 reconnects a second on top. Ranges cover the intervals of 10 s after that, or the hosts. Times are in ms.
+
+| Share of the peak | Join p50 / p99; within budget | Commit p50 / p99 | Cores per host: user; kernel and tunnel; stolen; idle | Thousand packets a second per host: in; out |
+| --- | --- | --- | --- | --- |
+| 25% | 252-260 / 954-1,320; 96-98% | 140-148 / 211-284 | 0.9-1.5; 1.2-1.4; 0.3-3.6; 1.9-4.9 | 8-9; 15-17 |
+| 50% | 276-292 / 1,443-1,577; 86-93% | 153-162 / 577-2,765 | 1.8-2.6; 1.6-1.9; 0.6-2.4; 1.1-3.8 | 19-28; 33-43 |
+| 75%, after 30 s | 64% unfinished | 98% unfinished | 2.5-4.3; 2.4-3.0; 0.1-2.2; 0.7-1.0 | 61-111; 59-91 |
+| Back at 50% for 100 s, 30 s after a zone's return | 7-12% unfinished | 71-87% unfinished | 3.3-4.3; 2.0-2.6; 0.1-1.5; 1.0-1.3 | 40-47; 34-70 |
+
+No replicated write of the 400,000 groups was lost. The limit for this mix is not the link: at 50% a typical join takes 70 ms longer than on an idle fleet.
+
+**Each quarter of the peak costs about 1.4 cores per host,** so the peak would need over 6 of the 8, of which steal took up to 3.6. At 50%, the JVM's samples were:
+transport logic 30%, sync logic 25%, RocksDB reads 17%, curve operations 9%, garbage collection 8%. Loading head records was 18% by itself, mostly on the two owners that have no device of the group.
+
+**What failed first was the replication stream, not the dials.** I had expected the packet rate again. On one host:
+
+| Seconds after the step to 75% | Appends stored from the stream, per second | Engine loads per second | Established tasks waiting | Connections | Packets in, per second |
+| --- | --- | --- | --- | --- | --- |
+| Before | 870 | 5 | 0 | 41,000 | 20,000 |
+| 10-20 | 1,360 | 68 | 6,800 | 51,000 | 62,000 |
+| 20-30 | 370 | 320 | 7,700 | 41,000 | 84,000 |
+| 30-40 | 0 | 550 | 0 | 20,000 | 93,000 |
+
+The host kept admitting 1,300 streams a second while established work waited. Appends then missed their 2 s deadline, and each such group moved to an engine and sessions, which cost several times
+more. Devices left the slow hosts for equally slow ones, and only then came the storm of dials. After the zone's return the same host loaded 1,700 engines a second, and stored 43 appends from the stream.
+The fleet did not recover in the 190 s at half the load, so the zone's loss and the outage of this run say nothing by themselves.
