@@ -36,6 +36,11 @@ record CountingNetwork(PeerNetwork network, BiConsumer<MachineId, ByteString> co
   }
 
   @Override
+  public void declareHost(MachineId host) {
+    network.declareHost(host);
+  }
+
+  @Override
   public List<Address> getLocalAddresses() {
     return network.getLocalAddresses();
   }

@@ -41,6 +41,12 @@ public interface PeerNetwork {
     return openStream(peer, DialPriority.NORMAL, openingMessage, listener);
   }
 
+  /**
+   * Tells a device's network that {@code host} serves many devices. Later dials of it then send few
+   * packets, and share one retry budget with those of the other hosts.
+   */
+  default void declareHost(MachineId host) {}
+
   /** Returns the configured addresses of this machine, direct and relayed. */
   List<Address> getLocalAddresses();
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.transport.session.GroupBuckets;
 import app.dunhollow.db.transport.session.HandshakeAdmission;
 import app.dunhollow.db.transport.wire.DialPurpose;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -90,7 +91,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
         new RateLimit(
             environment.clock(), OPTIONAL_HANDSHAKES_PER_CORE_SECOND * signals.coreCount());
     for (WorkClass workClass : WorkClass.values()) {
-      queues.put(workClass, new AdmissionQueue(workClass));
+      queues.put(workClass, new AdmissionQueue(workClass, signals.coreCount()));
     }
     stepMillis = getNowMillis();
   }
@@ -126,11 +127,22 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
    * cost} is read just before that, and must take no lock.
    */
   synchronized void queueWork(WorkClass workClass, IntSupplier cost, Runnable action) {
-    prepareQueue(workClass).addStreamWork(cost, action);
+    prepareQueue(workClass).addStreamWork(GroupBuckets.NO_GROUP, cost, action);
+  }
+
+  /** Like {@link #queueWork}, for a join in one of the {@link GroupBuckets}. */
+  synchronized void queueJoinWork(int groupBucket, IntSupplier cost, Runnable action) {
+    prepareQueue(WorkClass.JOIN).addStreamWork(groupBucket, cost, action);
   }
 
   @Override
   public boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser) {
+    return submitHandshake(purpose, GroupBuckets.NO_GROUP, start, refuser);
+  }
+
+  @Override
+  public boolean submitHandshake(
+      DialPurpose purpose, int groupBucket, Runnable start, Refuser refuser) {
     IntConsumer refuse = millis -> refuser.refuse(millis, fleet.isOverloaded());
     if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL
         && (limiting || fleet.isLagging() || !optionalRate.tryAcquire())) {
@@ -145,7 +157,8 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     int retryAfterMillis;
     synchronized (this) {
       AdmissionQueue queue = prepareQueue(WorkClass.forPurpose(purpose));
-      if (queue.tryAddHandshake(getNowMillis(), start, refuse)) {
+      int bucketIndex = queue.workClass == WorkClass.JOIN ? groupBucket : GroupBuckets.NO_GROUP;
+      if (queue.tryAddHandshake(bucketIndex, getNowMillis(), start, refuse)) {
         return false;
       }
       retryAfterMillis = queue.recordRefusal(getNowMillis());

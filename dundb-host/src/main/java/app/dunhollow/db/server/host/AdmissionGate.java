@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class AdmissionGate implements StreamListener {
 
   private final AdmissionController controller;
   private final Clock clock;
+  private int groupBucket;
   private long joinEndMillis = Long.MIN_VALUE;
 
   /** Null until the stream is accepted. */
@@ -50,9 +52,6 @@ final class AdmissionGate implements StreamListener {
 
   /** Calls {@code accept} once the stream is admitted, unless its device has given up by then. */
   synchronized void openStream(WorkClass workClass, Supplier<StreamListener> accept) {
-    if (workClass == WorkClass.JOIN) {
-      markJoining();
-    }
     fromHost = workClass == WorkClass.REPAIR;
     int cost =
         switch (workClass) {
@@ -64,11 +63,13 @@ final class AdmissionGate implements StreamListener {
       listener = accept.get();
     } else {
       heldEvents = new ArrayList<>(0);
-      controller.queueWork(workClass, () -> cost, () -> acceptHeldStream(accept));
+      queueWork(workClass, () -> cost, () -> acceptHeldStream(accept));
     }
   }
 
-  synchronized void markJoining() {
+  /** Call it before {@link #openStream}. */
+  synchronized void markJoining(int newGroupBucket) {
+    groupBucket = newGroupBucket;
     joinEndMillis = clock.getMonotonicMillis() + JOIN_MILLIS;
   }
 
@@ -76,7 +77,7 @@ final class AdmissionGate implements StreamListener {
   public synchronized void onMessage(ByteString message) {
     if (heldEvents == null && !fromHost && !controller.tryAdmit(MESSAGE_COST)) {
       heldEvents = new ArrayList<>(2);
-      controller.queueWork(
+      queueWork(
           clock.getMonotonicMillis() < joinEndMillis ? WorkClass.JOIN : WorkClass.ESTABLISHED,
           () -> MESSAGE_COST - 1 + heldMessageCount.get(),
           this::releaseEvents);
@@ -122,6 +123,14 @@ final class AdmissionGate implements StreamListener {
   @Override
   public void onSuspicionChanged(boolean suspected) {
     deliverEvent(target -> target.onSuspicionChanged(suspected));
+  }
+
+  private void queueWork(WorkClass workClass, IntSupplier cost, Runnable action) {
+    if (workClass == WorkClass.JOIN) {
+      controller.queueJoinWork(groupBucket, cost, action);
+    } else {
+      controller.queueWork(workClass, cost, action);
+    }
   }
 
   private synchronized void deliverEvent(Consumer<StreamListener> event) {

@@ -1,26 +1,28 @@
 package app.dunhollow.db.server.host;
 
+import static app.dunhollow.db.transport.session.GroupBuckets.NO_GROUP;
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.transport.session.GroupBuckets;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 
 /**
- * The waiting work of one {@link WorkClass}, oldest first. Work on streams precedes handshakes,
- * because its own is already paid for. A handshake is refused when it has waited too long. From
- * then on, the queue holds only as many as it can start soon, and the others are refused on
- * arrival.
+ * The waiting work of one {@link WorkClass}, oldest first, except that joins take turns by the
+ * {@linkplain GroupBuckets bucket} of their group. Work on streams precedes handshakes, because its
+ * own is already paid for. A handshake is refused when it has waited too long. From then on, the
+ * queue holds only as many as it can start soon, and the others are refused on arrival.
  */
 final class AdmissionQueue {
   static final int HANDSHAKE_COST = 1;
-  static final int MIN_RETRY_AFTER_MILLIS = 700;
 
   /** The limit at first, because a storm must end within the 10 s of a heal. */
   static final int STORM_RETRY_AFTER_MILLIS = 5_000;
-
-  /** In a longer overload, the limit is half of its duration, up to this. */
-  private static final int MAX_RETRY_AFTER_MILLIS = 30_000;
 
   /** For this long after a refusal, the queue is short. */
   private static final long SHORT_QUEUE_MILLIS = 500;
@@ -30,16 +32,28 @@ final class AdmissionQueue {
 
   private static final int MIN_QUEUE_SIZE = 16;
 
-  /** The number of handshakes over which the share of refusals is averaged. */
-  private static final double AVERAGED_HANDSHAKE_COUNT = 256;
+  /** Retries arrive at this multiple of the rate of starts, so that the queue never runs empty. */
+  private static final double RETRY_SURPLUS = 2;
+
+  /** Their refusals cost about 1% of a core. */
+  private static final int MIN_RETRIES_PER_CORE_SECOND = 250;
 
   private record StreamWork(IntSupplier cost, Runnable action) {}
 
   private record Handshake(long arrivalMillis, Runnable start, IntConsumer refuse) {}
 
+  private record Bucket(Queue<StreamWork> streamWork, Queue<Handshake> handshakes) {
+    boolean isEmpty() {
+      return streamWork.isEmpty() && handshakes.isEmpty();
+    }
+  }
+
   final WorkClass workClass;
-  private final Queue<StreamWork> streamWork = new ArrayDeque<>();
-  private final Queue<Handshake> handshakes = new ArrayDeque<>();
+  private final int minRetriesPerSecond;
+  private final RetrySchedule retries = new RetrySchedule();
+
+  /** They take turns, in this order. None is empty. */
+  private final Map<Integer, Bucket> buckets = new LinkedHashMap<>();
 
   /** The admitted cost divided by the weight. The queue with the least goes next. */
   private double virtualTime;
@@ -47,18 +61,19 @@ final class AdmissionQueue {
   /** The started handshakes, each of which decays with {@link #SHORT_WAIT_MILLIS}. */
   private double recentStartCount;
 
+  private int size;
   private long latestStartMillis;
-  private double refusedShare;
   private long refusedCount;
   private long firstRefusalMillis;
   private long latestRefusalMillis = Long.MIN_VALUE / 2;
 
-  AdmissionQueue(WorkClass workClass) {
+  AdmissionQueue(WorkClass workClass, int coreCount) {
+    minRetriesPerSecond = MIN_RETRIES_PER_CORE_SECOND * coreCount;
     this.workClass = workClass;
   }
 
   int getSize() {
-    return streamWork.size() + handshakes.size();
+    return size;
   }
 
   long getRefusedCount() {
@@ -78,59 +93,81 @@ final class AdmissionQueue {
     virtualTime = Math.max(virtualTime, minTime);
   }
 
-  void addStreamWork(IntSupplier cost, Runnable action) {
-    streamWork.add(new StreamWork(cost, action));
+  void addStreamWork(int bucketIndex, IntSupplier cost, Runnable action) {
+    getBucket(bucketIndex).streamWork.add(new StreamWork(cost, action));
+    size++;
   }
 
   /** Returns false if the handshake would wait too long. See {@link #recordRefusal}. */
-  boolean tryAddHandshake(long nowMillis, Runnable start, IntConsumer refuse) {
+  boolean tryAddHandshake(int bucketIndex, long nowMillis, Runnable start, IntConsumer refuse) {
+    Bucket bucket = getBucket(bucketIndex);
     if (nowMillis - latestRefusalMillis < SHORT_QUEUE_MILLIS
-        && handshakes.size() >= Math.max(MIN_QUEUE_SIZE, countRecentStarts(nowMillis))) {
+        && bucket.handshakes.size()
+            >= Math.max(
+                1, Math.max(MIN_QUEUE_SIZE, countRecentStarts(nowMillis)) / buckets.size())) {
       return false;
     }
-    return handshakes.add(new Handshake(nowMillis, start, refuse));
+    size++;
+    return bucket.handshakes.add(new Handshake(nowMillis, start, refuse));
   }
 
   /** Moves the next work, which must exist, to {@code actions}, and returns its cost. */
   int takeWork(long nowMillis, List<Runnable> actions) {
-    StreamWork work = streamWork.poll();
+    Integer bucketIndex = buckets.keySet().iterator().next();
+    Bucket bucket = requireNonNull(buckets.remove(bucketIndex));
+    StreamWork work = bucket.streamWork.poll();
     int cost = work == null ? HANDSHAKE_COST : work.cost().getAsInt();
     if (work == null) {
-      actions.add(handshakes.remove().start());
-      refusedShare -= refusedShare / AVERAGED_HANDSHAKE_COUNT;
+      actions.add(bucket.handshakes.remove().start());
       recentStartCount = countRecentStarts(nowMillis) + 1;
       latestStartMillis = nowMillis;
     } else {
       actions.add(work.action());
     }
+    if (!bucket.isEmpty()) {
+      buckets.put(bucketIndex, bucket);
+    }
+    size--;
     virtualTime += (double) cost / workClass.weight;
     return cost;
   }
 
-  /** Adds the refusals of the expired handshakes to {@code actions}. */
+  /**
+   * Adds the refusals of the expired handshakes to {@code actions}. The last one of a group stays,
+   * because its retry would wait behind those of the other groups.
+   */
   void takeExpired(long nowMillis, List<Runnable> actions) {
-    while (!handshakes.isEmpty()
-        && nowMillis - handshakes.element().arrivalMillis() >= workClass.maxWaitMillis) {
-      IntConsumer refuse = handshakes.remove().refuse();
-      int retryAfterMillis = recordRefusal(nowMillis);
-      actions.add(() -> refuse.accept(retryAfterMillis));
-    }
+    buckets.forEach(
+        (bucketIndex, bucket) -> {
+          while (bucket.handshakes.size() > (bucketIndex == NO_GROUP ? 0 : 1)
+              && nowMillis - bucket.handshakes.element().arrivalMillis()
+                  >= workClass.maxWaitMillis) {
+            IntConsumer refuse = bucket.handshakes.remove().refuse();
+            int retryAfterMillis = recordRefusal(nowMillis);
+            actions.add(() -> refuse.accept(retryAfterMillis));
+            size--;
+          }
+        });
+    buckets.values().removeIf(Bucket::isEmpty);
   }
 
-  /** Returns the retry-after, which grows with the attempts per admitted handshake. */
+  /** Returns the retry-after. In a long overload, its limit is half of that duration. */
   int recordRefusal(long nowMillis) {
     if (nowMillis - latestRefusalMillis >= SHORT_QUEUE_MILLIS) {
-      refusedShare = 0;
       firstRefusalMillis = nowMillis;
     }
-    refusedShare += (1 - refusedShare) / AVERAGED_HANDSHAKE_COUNT;
     refusedCount++;
     latestRefusalMillis = nowMillis;
-    long limitMillis =
-        Math.max(
-            STORM_RETRY_AFTER_MILLIS,
-            Math.min((nowMillis - firstRefusalMillis) / 2, MAX_RETRY_AFTER_MILLIS));
-    return (int) Math.min((double) limitMillis, MIN_RETRY_AFTER_MILLIS / (1 - refusedShare));
+    double startsPerSecond = countRecentStarts(nowMillis) * 1_000 / SHORT_WAIT_MILLIS;
+    return retries.reserveDelayMillis(
+        nowMillis,
+        Math.max(minRetriesPerSecond, RETRY_SURPLUS * startsPerSecond),
+        Math.max(STORM_RETRY_AFTER_MILLIS, (nowMillis - firstRefusalMillis) / 2));
+  }
+
+  private Bucket getBucket(int bucketIndex) {
+    return buckets.computeIfAbsent(
+        bucketIndex, index -> new Bucket(new ArrayDeque<>(), new ArrayDeque<>()));
   }
 
   private double countRecentStarts(long nowMillis) {

@@ -8,6 +8,7 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.transport.session.GroupBuckets;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
@@ -77,9 +78,9 @@ final class DeviceRequests implements MeterBinder {
     int kind = readKind(opening.message());
     AdmissionGate gate = new AdmissionGate(controller, clock);
     Request request = new Request(stream, isAwaitingRepair.test(opening.groupId()));
-    if (kind == 0) {
-      // Such as a joiner's standby stream, which expects no answer.
-      gate.markJoining();
+    // The kind is 0 for a joiner's standby stream, which expects no answer.
+    if (kind == 0 || kind == SyncMessage.JOIN_REQUEST_FIELD_NUMBER) {
+      gate.markJoining(GroupBuckets.computeBucket(openingMessage));
     }
     gate.openStream(
         kind == SyncMessage.JOIN_REQUEST_FIELD_NUMBER ? WorkClass.JOIN : WorkClass.RECONNECT,

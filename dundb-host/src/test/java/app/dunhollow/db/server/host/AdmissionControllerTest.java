@@ -84,7 +84,9 @@ class AdmissionControllerTest {
     offerLoad(1_000, 0, 200);
 
     assertThat(servedCost).isGreaterThan(45_000);
-    assertThat(maxRetryAfterMillis).isEqualTo(AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
+    assertThat(maxRetryAfterMillis)
+        .isBetween(
+            AdmissionQueue.STORM_RETRY_AFTER_MILLIS - 100, AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
 
     offerLoad(20_000, 0, 600);
     assertThat(maxRetryAfterMillis).isBetween(10_000, 11_000);

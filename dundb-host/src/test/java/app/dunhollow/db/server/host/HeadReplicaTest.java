@@ -205,10 +205,12 @@ class HeadReplicaTest {
   @Test
   void idlePassiveSessionTakesOverWhenTheUpstreamFails() {
     List<VirtualHost> owners = fleet.listOwners(founder.groupId);
-    owners.get(2).kill();
+    owners
+        .subList(0, 2)
+        .forEach(owner -> fleet.network.cutLinks(owner.transport, owners.get(2).transport));
     fleet.scheduler.advanceTime(20_000);
-    // The devices keep passive sessions with a host that has returned until they have settled.
-    owners.get(2).start();
+    // The devices keep passive sessions with a host that they have bridged until they have settled.
+    fleet.network.healAllLinks();
     fleet.scheduler.advanceTime(5_000);
     assertThat(List.of(founder, member))
         .allMatch(device -> device.replica.getStatus().connectedPeerCount() == 2);

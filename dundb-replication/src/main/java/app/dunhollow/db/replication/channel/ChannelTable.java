@@ -68,6 +68,9 @@ public final class ChannelTable {
   }
 
   PeerStream openStream(Candidate peer, Supplier<ByteString> openingMessage, Channel channel) {
+    if (!state.isHost() && state.hasFounding() && state.getMembership().isHost(peer.id())) {
+      state.getMachine().network().declareHost(peer.id());
+    }
     PeerStream adopted =
         earlyStream == null ? null : earlyStream.adoptStream(peer, openingMessage, channel);
     earlyStream = null;

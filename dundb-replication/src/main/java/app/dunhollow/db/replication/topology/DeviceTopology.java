@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.BacklogScheduler;
 import app.dunhollow.db.replication.session.DialTable;
 import app.dunhollow.db.replication.session.LogSummarizer;
+import app.dunhollow.db.replication.session.OutgoingHandshake;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
@@ -145,6 +146,7 @@ public final class DeviceTopology {
         candidates.add(member);
       }
     }
+    hosts.forEach(host -> closeMisrankedDial(host.id(), candidates));
     dialer.updateDials(candidates, connected, peer -> isExpectedSource(peer, candidates.get(0)));
     for (SyncSession session : sessions) {
       // A stalled session keeps its route, in case it recovers.
@@ -155,6 +157,17 @@ public final class DeviceTopology {
                 || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()));
         updateRoute(session, required, candidateIds.contains(session.getPeer()));
       }
+    }
+  }
+
+  private void closeMisrankedDial(MachineId host, List<Candidate> candidates) {
+    OutgoingHandshake dial = dials.find(host);
+    if (dial != null && !dial.getChannel().isConnected()) {
+      candidates.stream()
+          .filter(candidate -> candidate.id().equals(host))
+          .findFirst()
+          .filter(candidate -> hostPolicy.replacesDial(dial.getPriority(), candidate.priority()))
+          .ifPresent(candidate -> dial.getChannel().close());
     }
   }
 
@@ -237,6 +250,7 @@ public final class DeviceTopology {
     Route.Builder route = sessions.getDefaultRoute().toBuilder().clearUpstream();
     if (upstream != null) {
       hadUpstream = true;
+      hostPolicy.recordRoundTrip(upstream.getChannel().getStream().getRoundTripMillis());
       route.setUpstream(upstream.getPeer().bytes());
     }
     sessions.setDefaultRoute(route.build());

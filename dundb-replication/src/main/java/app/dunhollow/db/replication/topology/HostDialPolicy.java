@@ -37,6 +37,9 @@ public final class HostDialPolicy {
   /** After a fault, a host has yet to learn which hosts it reaches, so the other paths stay. */
   public static final long SETTLING_MILLIS = 8_000;
 
+  /** Up to this round trip, a new dial costs less than keeping one that may become useful. */
+  private static final long MAX_SHORT_ROUND_TRIP_MILLIS = 600;
+
   /** Beyond two round trips. It exceeds two slow fsyncs of 500 ms. */
   static final long SLOW_CONFIRMATION_MILLIS = 1_500;
 
@@ -59,6 +62,7 @@ public final class HostDialPolicy {
   private @Nullable MachineId previousUpstream;
   private @Nullable MachineId demotedHost;
   private long demotionMillis = Long.MIN_VALUE / 2;
+  private boolean shortPath;
   private long confirmedPosition;
   private long awaitedSinceMillis = Long.MAX_VALUE;
 
@@ -79,6 +83,19 @@ public final class HostDialPolicy {
     List<Endpoint> hosts = new ArrayList<>(rankedHosts);
     hosts.sort(Comparator.comparing(host -> host.id().equals(demotedHost)));
     return hosts;
+  }
+
+  /** Records the round trip to the upstream, or an upper bound. */
+  public void recordRoundTrip(long millis) {
+    shortPath = millis <= MAX_SHORT_ROUND_TRIP_MILLIS;
+  }
+
+  /**
+   * Returns whether an unanswered dial of the priority {@code present} should start anew with
+   * {@code required}. Otherwise a host that returns would get all of its former devices at once.
+   */
+  public boolean replacesDial(DialPriority present, DialPriority required) {
+    return shortPath && present.isLow() != required.isLow();
   }
 
   /** Returns the hosts to dial while the device has no upstream. */
@@ -178,11 +195,17 @@ public final class HostDialPolicy {
             && loop.pollDeadline(awaitedSinceMillis + UNCONFIRMED_MILLIS));
   }
 
-  /** Returns whether {@code host} is {@code inDoubt}, or was so within the settling time. */
+  /**
+   * Returns whether {@code host} is {@code inDoubt}, or on a long path was so within the settling
+   * time.
+   */
   private boolean updateBridge(MachineId host, boolean inDoubt) {
     if (inDoubt) {
       bridgeEndMillis.put(host, Long.MAX_VALUE);
       return true;
+    }
+    if (shortPath) {
+      bridgeEndMillis.remove(host);
     }
     Long endMillis =
         bridgeEndMillis.computeIfPresent(

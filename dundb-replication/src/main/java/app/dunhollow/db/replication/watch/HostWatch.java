@@ -196,6 +196,7 @@ final class HostWatch {
 
     Connection(ByteString firstRequest) {
       ByteString opening = WatchServer.HEADER.concat(firstRequest);
+      machine.network().declareHost(host.id());
       // The answers are short, so they need little padding in the first flight.
       stream = machine.network().openStream(host, DialPriority.LOW, () -> opening, this);
     }

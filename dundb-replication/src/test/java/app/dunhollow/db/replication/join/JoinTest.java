@@ -182,7 +182,11 @@ class JoinTest {
 
     group.network.healLinks(group.founder.transport, group.hosts.get(2).transport);
 
-    group.assertWithin(2_000, joiner::isWritable);
+    // The founder's three hosts take turns.
+    long receivedBytes = group.hosts.get(2).getReceivedBytes(group.founder);
+    group.assertWithin(
+        3_500, () -> group.hosts.get(2).getReceivedBytes(group.founder) > receivedBytes);
+    group.assertWithin(1_000, joiner::isWritable);
     assertThat(joiner.disk.getRows()).contains("written before the invitation");
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.rig.groupbench;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
@@ -32,6 +33,11 @@ record ObservedNetwork(PeerNetwork network, Supplier<Consumer<ByteString>> creat
   public PeerStream openStream(
       Endpoint peer, DialPriority priority, Supplier<ByteString> opening, StreamListener listener) {
     return network.openStream(peer, priority, opening, observeMessages(listener));
+  }
+
+  @Override
+  public void declareHost(MachineId host) {
+    network.declareHost(host);
   }
 
   @Override

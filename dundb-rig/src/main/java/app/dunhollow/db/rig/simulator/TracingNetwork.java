@@ -59,6 +59,11 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
   }
 
   @Override
+  public void declareHost(MachineId host) {
+    network.declareHost(host);
+  }
+
+  @Override
   public List<Address> getLocalAddresses() {
     return network.getLocalAddresses();
   }

@@ -81,7 +81,6 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("A device keeps STORAGE_FULL and does not become replicated; not diagnosed")
   void deviceBecomesReplicatedAfterAFullDisk() {
     assertThat(runCommand("--first-seed", "14000021", "--seeds", "1", "--without=COMPACTION"))
         .contains("1 seeds, 0 failed");

@@ -2,8 +2,10 @@ package app.dunhollow.db.transport.noise;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.transport.wire.Ticket;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs both roles of the one-round-trip handshake for one identity, without I/O. Thread-safe. */
 public interface Handshaker {
@@ -52,6 +54,11 @@ public interface Handshaker {
 
   /** Starts a handshake; throws {@link IOException} if {@code peer} is not a usable key. */
   Initiation initiateHandshake(MachineId peer, ByteString earlyKey) throws IOException;
+
+  /** Returns the ticket that this machine has stored last, from any responder. */
+  default @Nullable Ticket findLatestTicket() {
+    return null;
+  }
 
   /** Reads {@code message}; throws {@link IOException} with the reason to refuse it. */
   Acceptance acceptHandshake(ByteString message) throws IOException;

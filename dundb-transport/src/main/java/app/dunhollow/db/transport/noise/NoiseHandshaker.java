@@ -95,6 +95,12 @@ public final class NoiseHandshaker implements Handshaker {
   }
 
   @Override
+  public @Nullable Ticket findLatestTicket() {
+    TicketStore store = ticketStore;
+    return store == null ? null : store.findLatestTicket();
+  }
+
+  @Override
   public Acceptance acceptResumption(ByteString ticket, ByteString message) throws IOException {
     TicketIssuer issuer = ticketIssuer;
     TicketIssuer.Content content = issuer == null ? null : issuer.openTicket(ticket);

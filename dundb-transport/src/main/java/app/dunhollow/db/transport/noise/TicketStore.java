@@ -38,6 +38,10 @@ public final class TicketStore {
     return new ArrayList<>(ticketsByIssuer.values());
   }
 
+  synchronized @Nullable Ticket findLatestTicket() {
+    return ticketsByIssuer.values().stream().reduce((earlier, later) -> later).orElse(null);
+  }
+
   /** The ticket stays until its responder answers, so that an outage does not use it up. */
   synchronized @Nullable Ticket findTicket(MachineId peer) {
     Ticket ticket = ticketsByIssuer.get(peer.bytes());
@@ -62,6 +66,8 @@ public final class TicketStore {
             .setSealed(issued.getSealed())
             .setSecret(issued.getSecret())
             .setIssuerId(peer.bytes())
+            .setRoundTripMillis(issued.getRoundTripMillis())
+            .setOverTcp(issued.getOverTcp())
             .setExpiryMillis(
                 predecessor == null
                     ? expiryMillis

@@ -29,6 +29,9 @@ final class Attempt {
   /** How long TCP took to connect; -1 until then, for UDP and through a proxy. */
   long connectMicros = -1;
 
+  /** When a {@link HostSearch} closes this connection unless it has connected. */
+  long connectDeadlineMicros = Long.MAX_VALUE;
+
   boolean open;
   boolean answered;
 

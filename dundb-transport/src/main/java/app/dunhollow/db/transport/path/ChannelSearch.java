@@ -1,7 +1,9 @@
 package app.dunhollow.db.transport.path;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.transport.packet.ChannelDialer;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
@@ -31,15 +33,8 @@ public final class ChannelSearch implements PacketListener {
   /** TLS 1.2 takes two round trips after TCP has connected, and the handshake one. */
   private static final int ANSWER_ROUND_TRIPS = 3;
 
-  /** After a heal, a peer registers at its relays again within this time. */
-  private static final long MIN_ABSENCE_MICROS = 15_000_000;
-
-  /** Exceeds two rounds at one relay. A longer silence may be a partition, which can heal. */
-  private static final long MAX_REFUSAL_GAP_MICROS = 14_000_000;
-
   private static final int ROUNDS_PER_FULL_ROUND = 5;
   private static final int FIRST_FULL_ROUND = 2;
-  private static final int OVERLOAD_FALLBACK_FACTOR = 4;
 
   /**
    * An outage often ends on a network with another firewall, so a new dial tries TCP more often.
@@ -56,7 +51,12 @@ public final class ChannelSearch implements PacketListener {
 
     /** Returns whether the search is for a new session, so that no path is known to work. */
     default boolean isDial() {
-      return false;
+      return getDialedPeer() != null;
+    }
+
+    /** Returns the machine that a dial leads to, or null for any other search. */
+    default @Nullable MachineId getDialedPeer() {
+      return null;
     }
 
     /** Returns whether the other machine is a relay of this one. */
@@ -79,19 +79,15 @@ public final class ChannelSearch implements PacketListener {
   private volatile List<Address> addresses = List.of();
   private volatile long answerDeadlineMicros = Long.MIN_VALUE;
   private @Nullable DialPriority priority;
+  private @Nullable HostSearch hostSearch;
+  private volatile boolean usesRetryBudget;
   private int roundCount;
   private long roundMicros;
 
-  /** The number of rounds that were refused for overload, and the latest of them. */
-  private int overloadCount;
-
-  private int overloadRound;
+  private long firstOverloadMicros = Long.MAX_VALUE;
   private long retryMicros = Long.MIN_VALUE;
 
-  /** The present series of refusals by relays. */
-  private long firstRefusalMicros;
-
-  private long latestRefusalMicros = Long.MIN_VALUE / 2;
+  private final PeerAbsence absence = new PeerAbsence();
   private boolean closed;
 
   public ChannelSearch(Object lock, DialPolicy policy, ChannelDialer dialer, Owner owner) {
@@ -125,7 +121,7 @@ public final class ChannelSearch implements PacketListener {
 
   /** Starts the rounds in a later task, or changes the priority of those that are running. */
   public void start(DialPriority newPriority) {
-    boolean running = priority != null;
+    boolean running = priority != null && (!usesRetryBudget || priority == newPriority);
     priority = newPriority;
     policy.addSearch(this, newPriority);
     if (!running) {
@@ -142,6 +138,9 @@ public final class ChannelSearch implements PacketListener {
       repeatTimer.cancel();
       streamTimer.cancel();
       parallelTimer.cancel();
+      if (hostSearch != null) {
+        hostSearch.stop();
+      }
     }
   }
 
@@ -184,9 +183,7 @@ public final class ChannelSearch implements PacketListener {
     if (attempt == null || !attempt.address.isRelayed()) {
       return false;
     }
-    attempt.probesPresence =
-        latestRefusalMicros > getNowMicros() - MAX_REFUSAL_GAP_MICROS
-            && latestRefusalMicros - firstRefusalMicros >= MIN_ABSENCE_MICROS;
+    attempt.probesPresence = absence.isAbsent(getNowMicros());
     return attempt.probesPresence;
   }
 
@@ -197,8 +194,40 @@ public final class ChannelSearch implements PacketListener {
       return false;
     }
     attempt.probesPresence = false;
-    firstRefusalMicros = getNowMicros();
+    absence.recordPresence(getNowMicros());
     return true;
+  }
+
+  /** Returns whether a datagram to a host asks only if it is there, and starts no handshake. */
+  public boolean probesHostPresence() {
+    return hostSearch != null && hostSearch.probesPresence();
+  }
+
+  /** Call it at the answer to such a datagram. */
+  public void markHostPresent() {
+    if (hostSearch != null && hostSearch.probesPresence()) {
+      hostSearch.handlePresenceAnswer();
+    }
+  }
+
+  /** Returns null unless the {@link RetryBudget} applies to this search. */
+  public HostPaths.@Nullable Path findHostPath() {
+    boolean joins = priority == DialPriority.BULK || priority == DialPriority.STANDBY;
+    return priority == null || joins || !policy.isForeground() || usesRelay()
+        ? null
+        : policy.getHostPaths().findShortPath(owner.getDialedPeer());
+  }
+
+  /** Needs no lock. */
+  boolean usesRetryBudget() {
+    return usesRetryBudget;
+  }
+
+  /** Starts a round of the {@link HostSearch}. */
+  void beginRound() {
+    roundMicros = getNowMicros();
+    pool.closeExpiredChannels(roundMicros);
+    roundCount++;
   }
 
   /** Returns the value of {@code Initiation.parallel} for {@code channel}. */
@@ -252,26 +281,10 @@ public final class ChannelSearch implements PacketListener {
     }
   }
 
-  /**
-   * Like {@link #restart}, at the end of an outage. A retry-after still holds, and a direct dial
-   * other than that of the best upstream waits for {@code fallbackDelayMicros}, or longer after a
-   * refusal for overload.
-   */
-  void resume(long fallbackDelayMicros) {
+  /** Like {@link #restart}, at the end of an outage, unless a retry-after or the budget rules. */
+  void resume() {
     synchronized (lock) {
-      if (retryMicros > getNowMicros()) {
-        return;
-      }
-      if (fallbackDelayMicros > 0
-          && priority == DialPriority.NORMAL
-          && owner.isDial()
-          && !usesRelay()) {
-        long nowMicros = getNowMicros();
-        roundTimer.moveTo(
-            nowMicros
-                + (policy.followsOverload(nowMicros) ? OVERLOAD_FALLBACK_FACTOR : 1)
-                    * fallbackDelayMicros);
-      } else {
+      if (retryMicros <= getNowMicros() && !usesRetryBudget) {
         restart();
       }
     }
@@ -282,8 +295,10 @@ public final class ChannelSearch implements PacketListener {
     synchronized (lock) {
       if (priority != null) {
         roundCount = 0;
-        overloadCount = 0;
-        overloadRound = 0;
+        firstOverloadMicros = Long.MAX_VALUE;
+        if (hostSearch != null) {
+          hostSearch.stopAttempts();
+        }
         roundTimer.runAt(policy.reserveStartMicros(priority, getNowMicros()));
       }
     }
@@ -332,14 +347,14 @@ public final class ChannelSearch implements PacketListener {
         attempt.answered = true;
         attempt.answeredMicros = getNowMicros();
         attempt.replacementMicros = Long.MAX_VALUE;
+        if (hostSearch != null && attempt.protocol == Protocol.DATAGRAM) {
+          hostSearch.recordDatagram(attempt.answeredMicros);
+        }
         owner.onPacket(channel, packet);
       } else {
         attempt.refusedMicros = getNowMicros();
         if (attempt.address.isRelayed()) {
-          if (latestRefusalMicros <= attempt.refusedMicros - MAX_REFUSAL_GAP_MICROS) {
-            firstRefusalMicros = attempt.refusedMicros;
-          }
-          latestRefusalMicros = attempt.refusedMicros;
+          absence.recordRefusal(attempt.refusedMicros);
         }
         attempt.replacementMicros =
             Math.min(
@@ -349,7 +364,10 @@ public final class ChannelSearch implements PacketListener {
                         ? MAX_RELAY_REFUSED_MICROS
                         : MAX_REFUSED_MICROS));
         policy.recordPacket(attempt.refusedMicros);
-        postponeRound(attempt, Requests.readRetryAfterMillis(packet));
+        postponeRound(
+            attempt,
+            Requests.readRetryAfterMillis(packet),
+            refusal.contains(StreamListener.FLEET_OVERLOADED));
         owner.onRefusal(attempt.address, refusal + ": address=" + attempt.address);
       }
     }
@@ -384,23 +402,35 @@ public final class ChannelSearch implements PacketListener {
   }
 
   /** An overloaded machine has answered, so no other protocol or repetition would help. */
-  private void postponeRound(Attempt attempt, long retryAfterMillis) {
-    if (retryAfterMillis > 0) {
-      policy.recordOverload(attempt.protocol, attempt.refusedMicros);
+  private void postponeRound(Attempt attempt, long retryAfterMillis, boolean fleetWide) {
+    if (retryAfterMillis == 0) {
+      return;
     }
-    if (retryAfterMillis > 0 && priority != null && policy.isForeground()) {
+    long nowMicros = attempt.refusedMicros;
+    policy.recordOverload(attempt.protocol, nowMicros);
+    if (priority != null && policy.isForeground()) {
       repeatTimer.cancel();
       streamTimer.cancel();
       parallelTimer.cancel();
-      overloadCount += overloadRound == roundCount ? 0 : 1;
-      overloadRound = roundCount;
-      retryMicros = getNowMicros() + policy.drawRetryDelayMicros(retryAfterMillis, overloadCount);
+      firstOverloadMicros = Math.min(firstOverloadMicros, nowMicros);
+      retryMicros =
+          nowMicros
+              + policy.drawRetryDelayMicros(retryAfterMillis, nowMicros - firstOverloadMicros);
       roundTimer.moveTo(retryMicros);
+      if (hostSearch != null) {
+        hostSearch.handleOverload(attempt.protocol, retryMicros, fleetWide);
+      }
     }
   }
 
   private void runRound() {
     boolean first = roundCount == 0;
+    usesRetryBudget = findHostPath() != null;
+    if (usesRetryBudget) {
+      hostSearch = hostSearch == null ? new HostSearch(lock, this, dialer, policy) : hostSearch;
+      hostSearch.startAttempts(firstOverloadMicros != Long.MAX_VALUE);
+      return;
+    }
     if ((!first || hasLowPriority()) && policy.suspendRounds(getNowMicros())) {
       return;
     }
@@ -419,9 +449,7 @@ public final class ChannelSearch implements PacketListener {
     }
     long nextRoundMicros = policy.computeNextRoundMicros(this, roundCount, roundMicros);
     roundTimer.runAt(nextRoundMicros);
-    if (priority == DialPriority.HIGH
-        && policy.isForeground()
-        && !policy.isSavingProbes(roundMicros)) {
+    if (priority == DialPriority.HIGH && policy.isForeground()) {
       repeatTimer.runAt(nextRoundMicros - DialPolicy.TICK_MICROS);
     }
   }
@@ -492,14 +520,19 @@ public final class ChannelSearch implements PacketListener {
       openChannel(address, Protocol.STREAM);
     }
     Attempt datagram = pool.findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
-    if (!datagrams
-        || (likely == Protocol.STREAM
-            && !full
-            && roundCount > 0
-            && (datagram == null || !datagram.answered))) {
-      return;
+    if (datagrams
+        && (likely == Protocol.DATAGRAM
+            || full
+            || roundCount == 0
+            || (datagram != null && datagram.answered))) {
+      sendDatagram(address, full);
     }
-    if (datagram == null || (full && !datagram.answered) || isStale(datagram)) {
+  }
+
+  /** With {@code renews}, a new socket replaces one that has had no answer. */
+  void sendDatagram(Address address, boolean renews) {
+    Attempt datagram = pool.findLatest(address, attempt -> attempt.protocol == Protocol.DATAGRAM);
+    if (datagram == null || (renews && !datagram.answered) || isStale(datagram)) {
       // A new socket resolves the name again, and moves on to its next IP address.
       openChannel(address, Protocol.DATAGRAM);
     } else if (datagram.open) {
@@ -535,7 +568,7 @@ public final class ChannelSearch implements PacketListener {
     }
   }
 
-  private void openChannel(Address address, Protocol protocol) {
+  void openChannel(Address address, Protocol protocol) {
     if (closed) {
       return; // The owner may end during a probe, in the middle of a round.
     }

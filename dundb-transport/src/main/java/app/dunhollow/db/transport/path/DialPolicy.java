@@ -46,26 +46,12 @@ public final class DialPolicy {
 
   private static final long IDLE_ROUND_MICROS = 3_000_000;
 
-  /**
-   * Up to this round trip, a heal has seconds to spare. A machine that has long heard nothing then
-   * probes less often, because all devices of a region can end their outage at once.
-   */
-  private static final long SHORT_PATH_MICROS = 600_000;
-
-  private static final long OUTAGE_ROUND_MICROS = 1_500_000;
-
-  /** Fewer searches cost little, and those with a low priority are mostly for members. */
-  private static final int HOSTS_PER_GROUP = 3;
-
-  /** After this many rounds, a direct peer with a low priority counts as absent. */
-  private static final int PROMPT_LOW_PRIORITY_ROUND_COUNT = 8;
-
   private static final long OVERLOAD_MEMORY_MICROS = 5_000_000;
 
   private static final long MIN_RETRY_AFTER_MILLIS = 250;
 
-  /** These retries do not back off. They cover a storm of about 10 s. */
-  private static final int PROMPT_RETRY_COUNT = 3;
+  /** The retries of a storm, which ends within about this time, do not back off. */
+  private static final long PROMPT_RETRY_MICROS = 8_000_000;
 
   /** A retry-after is not authenticated, so it must not stop a dial for long. */
   private static final long MAX_RETRY_DELAY_MICROS = 30_000_000;
@@ -78,6 +64,8 @@ public final class DialPolicy {
   private final Map<Address, Protocol> workingProtocols = new HashMap<>();
   private final Set<Address> udpSuspectedAddresses = new HashSet<>();
   private final DeadlineTimer cutOffTimer;
+  private final HostPaths hostPaths = new HostPaths();
+  private final RetryBudget retryBudget;
   private volatile Runnable relayCheck = () -> {};
   private long checkedSilenceMicros = Long.MAX_VALUE;
   private long cutOffTickIndex;
@@ -87,9 +75,6 @@ public final class DialPolicy {
   private long lowPriorityStartMicros = Long.MIN_VALUE;
   private long idleStartMicros = Long.MIN_VALUE;
   private volatile long overloadMicros = Long.MIN_VALUE;
-
-  /** The longest first answer to a dial on this network, or 0. */
-  private long maxRoundTripMicros;
 
   private volatile boolean foreground = true;
   private volatile boolean lossyConnections;
@@ -101,6 +86,7 @@ public final class DialPolicy {
   public DialPolicy(Environment environment) {
     this.environment = environment;
     cutOffTimer = new DeadlineTimer(environment, this, this::runCutOffTick);
+    retryBudget = new RetryBudget(environment);
   }
 
   public Environment getEnvironment() {
@@ -134,7 +120,7 @@ public final class DialPolicy {
   public synchronized void notifyNetworkChanged() {
     networkChangeMicros = environment.clock().getMonotonicMicros();
     workingProtocols.clear();
-    maxRoundTripMicros = 0;
+    hostPaths.forgetPaths();
     latestProtocol = Protocol.DATAGRAM;
     lossyConnections = false;
     resumeSearches();
@@ -149,24 +135,17 @@ public final class DialPolicy {
     return lossyConnections;
   }
 
-  public synchronized void recordRoundTrip(long micros) {
-    maxRoundTripMicros = Math.max(maxRoundTripMicros, Math.max(1, micros));
+  public HostPaths getHostPaths() {
+    return hostPaths;
   }
 
-  /** Returns whether searches probe less often; see {@link #SHORT_PATH_MICROS}. */
-  synchronized boolean isSavingProbes(long nowMicros) {
-    return isSilenceLong(nowMicros)
-        && hasShortPaths()
-        && searches.size() >= HOSTS_PER_GROUP
-        && searches.values().stream().noneMatch(DialPriority::isLow);
-  }
-
-  private boolean hasShortPaths() {
-    return maxRoundTripMicros > 0 && maxRoundTripMicros <= SHORT_PATH_MICROS;
+  RetryBudget getRetryBudget() {
+    return retryBudget;
   }
 
   /** Records a sign that the network works. If this machine was cut off, all searches resume. */
   public void recordPacket(long nowMicros) {
+    retryBudget.recordPacket(nowMicros);
     if (silentSinceMicros != Long.MAX_VALUE) {
       endSilence(nowMicros);
     }
@@ -174,9 +153,7 @@ public final class DialPolicy {
 
   private synchronized void endSilence(long nowMicros) {
     if (isSilenceLong(nowMicros)) {
-      // The best upstream usually answers meanwhile, and its owner then ends the other dials.
-      long fallbackDelayMicros = isSavingProbes(nowMicros) ? ROUND_MICROS : 0;
-      resumeSearches(search -> search.resume(fallbackDelayMicros));
+      resumeSearches(ChannelSearch::resume);
     }
     silentSinceMicros = Long.MAX_VALUE;
   }
@@ -270,14 +247,14 @@ public final class DialPolicy {
   }
 
   /**
-   * Returns a random 50 to 100% of {@code retryAfterMillis}, within limits. It doubles with each
-   * further refusal, or the retries of a long overload would grow with its duration.
+   * Returns nearly {@code retryAfterMillis}, within limits, because the host spreads its retries.
+   * The delay of a search that has been refused for {@code refusedMicros} grows with that time.
    */
-  long drawRetryDelayMicros(long retryAfterMillis, int refusalCount) {
-    long millis = Math.max(MIN_RETRY_AFTER_MILLIS, retryAfterMillis);
-    int exponent = Math.max(0, Math.min(refusalCount - PROMPT_RETRY_COUNT, MAX_BACKOFF_EXPONENT));
-    long micros = Math.min((1_000 * millis) << exponent, MAX_RETRY_DELAY_MICROS);
-    return micros - environment.random().nextInt((int) micros / 2);
+  long drawRetryDelayMicros(long retryAfterMillis, long refusedMicros) {
+    long requestedMicros = 1_000 * Math.max(MIN_RETRY_AFTER_MILLIS, retryAfterMillis);
+    long backoffMicros = (refusedMicros - PROMPT_RETRY_MICROS) * 3 / 4;
+    int micros = (int) Math.min(Math.max(requestedMicros, backoffMicros), MAX_RETRY_DELAY_MICROS);
+    return (long) micros - environment.random().nextInt(micros / 10);
   }
 
   /** Returns when a new search may open TCP connections beside its datagrams. */
@@ -327,22 +304,6 @@ public final class DialPolicy {
               : 0);
     }
     DialPriority priority = searches.get(search);
-    if (isSavingProbes(nowMicros)
-        && (priority == DialPriority.HIGH || priority == DialPriority.NORMAL)
-        && !search.usesRelay()
-        && !search.isRegistration()) {
-      return nowMicros
-          + OUTAGE_ROUND_MICROS
-          - environment.random().nextInt((int) OUTAGE_ROUND_MICROS / 4);
-    }
-    if (priority == DialPriority.LOW
-        && roundCount > PROMPT_LOW_PRIORITY_ROUND_COUNT
-        && hasShortPaths()
-        && searches.size() <= HOSTS_PER_GROUP
-        && !search.usesRelay()) {
-      // All devices of a lost host's groups keep such a dial.
-      return nowMicros + MAX_LOW_PRIORITY_MICROS - environment.random().nextInt((int) ROUND_MICROS);
-    }
     if (priority != DialPriority.LOW) {
       // Probes that leave together are answered together, so the owner can choose the best peer.
       if (!mayBeCutOff && roundCount * ROUND_MICROS > RELAY_CHECK_MICROS) {
@@ -373,7 +334,10 @@ public final class DialPolicy {
       resumeSearches();
       return;
     }
-    for (CutOffSchedule.Target target : CutOffSchedule.selectTargets(searches, cutOffTickIndex++)) {
+    Map<ChannelSearch, DialPriority> scheduled = new LinkedHashMap<>(searches);
+    scheduled.keySet().removeIf(ChannelSearch::usesRetryBudget);
+    for (CutOffSchedule.Target target :
+        CutOffSchedule.selectTargets(scheduled, cutOffTickIndex++)) {
       environment.scheduler().execute(() -> target.search().probeWhileCutOff(target.address()));
     }
     nextCutOffTickMicros = getTickStartMicros(nowMicros) + TICK_MICROS;

@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.session;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.StreamListener;
@@ -8,6 +9,7 @@ import app.dunhollow.db.transport.packet.Failures;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
+import app.dunhollow.db.transport.path.HostPaths;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 import app.dunhollow.db.transport.stream.MultiplexedStream;
 import app.dunhollow.db.transport.stream.PeerContext;
@@ -47,6 +49,11 @@ final class Dial implements ChannelSearch.Owner {
 
   /** For this long, a dial that replaces a refused one asks only for a host's spare capacity. */
   private static final long SPILL_OVER_MICROS = 10_000_000;
+
+  /**
+   * Up to this, the further round trip of a large answer costs less than the packets that avoid it.
+   */
+  private static final long MAX_UNPADDED_ROUND_TRIP_MICROS = 200_000;
 
   private record PendingStream(
       MultiplexedStream stream,
@@ -130,7 +137,8 @@ final class Dial implements ChannelSearch.Owner {
    */
   @Override
   public void sendProbe(PacketChannel channel) {
-    if (getPriority() == DialPriority.IDLE && search.isPeerAbsent(channel)) {
+    if ((getPriority() == DialPriority.IDLE && search.isPeerAbsent(channel))
+        || (search.probesHostPresence() && !channel.isSourceValidated())) {
       channel.sendPacket(PacketCodec.createPresenceProbe());
       return;
     }
@@ -213,6 +221,10 @@ final class Dial implements ChannelSearch.Owner {
 
   /** The first answer may be three times as large as these packets. */
   private int countPaddedPackets() {
+    HostPaths.Path path = search.findHostPath();
+    if (path != null && path.roundTripMicros() <= MAX_UNPADDED_ROUND_TRIP_MICROS) {
+      return getPriority().isLow() ? 0 : 1;
+    }
     return switch (getPriority()) {
       case BULK -> 14; // 48 KB even if one packet is lost
       // After a network change, the peer cannot know this address from an earlier session.
@@ -224,8 +236,8 @@ final class Dial implements ChannelSearch.Owner {
   }
 
   @Override
-  public boolean isDial() {
-    return true;
+  public MachineId getDialedPeer() {
+    return peer.id();
   }
 
   @Override
@@ -251,8 +263,11 @@ final class Dial implements ChannelSearch.Owner {
 
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
-    if (PacketCodec.isPresenceAnswer(packet) && search.tryMarkPresent(channel)) {
-      sendFlight(channel);
+    if (PacketCodec.isPresenceAnswer(packet)) {
+      search.markHostPresent();
+      if (search.tryMarkPresent(channel)) {
+        sendFlight(channel);
+      }
       return;
     }
     ByteString response = PacketCodec.readResponse(packet);
@@ -262,12 +277,6 @@ final class Dial implements ChannelSearch.Owner {
     RttEstimator rtt =
         new RttEstimator(
             context.getNowMicros() - firstProbeMicros.getOrDefault(channel, startMicros));
-    if (search.isFirstRound()) {
-      context
-          .policy()
-          .recordRoundTrip(
-              context.getNowMicros() - firstProbeMicros.getOrDefault(channel, startMicros));
-    }
     Handshaker.Completion completion;
     try {
       completion = writer.getHandshake().completeHandshake(response);

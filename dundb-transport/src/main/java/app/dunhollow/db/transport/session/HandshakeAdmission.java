@@ -17,4 +17,10 @@ public interface HandshakeAdmission {
    * @return whether one of them has already run
    */
   boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser);
+
+  /** Like the other overload, for a join that claims one of the {@link GroupBuckets}. */
+  default boolean submitHandshake(
+      DialPurpose purpose, int groupBucket, Runnable start, Refuser refuser) {
+    return submitHandshake(purpose, start, refuser);
+  }
 }

@@ -205,6 +205,7 @@ final class InitiationReader {
     boolean decided =
         admission.submitHandshake(
             lastPart.getPurpose(),
+            lastPart.getGroupBucket() & GroupBuckets.MAX_BUCKET,
             () ->
                 queue.addHandshake(
                     bytes.size(),

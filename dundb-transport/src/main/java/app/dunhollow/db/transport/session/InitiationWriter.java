@@ -36,6 +36,7 @@ final class InitiationWriter {
   private static final int MIN_PART_BYTES = 428;
 
   private static final int PURPOSE_BYTES = 2;
+  private static final int GROUP_BUCKET_BYTES = 2;
 
   private final Handshaker.Initiation handshake;
   private final SymmetricKey earlyKey;
@@ -102,7 +103,14 @@ final class InitiationWriter {
         flight.substring(index * PART_BYTES, Math.min(flight.size(), (index + 1) * PART_BYTES));
     // The default purpose is omitted on the wire, and padding takes its bytes.
     int omittedBytes = purpose == DialPurpose.DIAL_PURPOSE_RECONNECT ? PURPOSE_BYTES : 0;
-    int paddedBytes = (padded ? PART_BYTES : MIN_PART_BYTES) + omittedBytes;
+    int groupBucket =
+        purpose == DialPurpose.DIAL_PURPOSE_JOIN
+                && earlyData != null
+                && earlyData.getFramesCount() > 0
+            ? GroupBuckets.computeBucket(earlyData.getFrames(0).getData())
+            : GroupBuckets.NO_GROUP;
+    int addedBytes = groupBucket == GroupBuckets.NO_GROUP ? 0 : GROUP_BUCKET_BYTES;
+    int paddedBytes = (padded ? PART_BYTES : MIN_PART_BYTES) + omittedBytes - addedBytes;
     return Requests.createRequest()
         .setInitiation(
             Initiation.newBuilder()
@@ -112,6 +120,7 @@ final class InitiationWriter {
                 .setPartCount(partCount)
                 .setParallel(parallel)
                 .setPurpose(purpose)
+                .setGroupBucket(groupBucket)
                 .setPart(part))
         .setPadding(Bytes.wrap(new byte[Math.max(0, paddedBytes - part.size())]))
         .build()

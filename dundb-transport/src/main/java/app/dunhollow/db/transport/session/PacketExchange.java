@@ -114,7 +114,13 @@ final class PacketExchange {
     }
     boolean challenged = path.getToken() != 0 && path.getToken() != previousToken;
     if (packet.hasTicket()) {
-      codec.getCipher().storeTicket(packet.getTicket());
+      codec
+          .getCipher()
+          .storeTicket(
+              packet.getTicket().toBuilder()
+                  .setRoundTripMillis((int) (sender.getRoundTripMicros() / 1_000 + 1))
+                  .setOverTcp(channel.isReliable())
+                  .build());
     }
     if (packet.getPing() || challenged) {
       Packet.Builder answer = createControlPacket(nowMicros);

@@ -3,6 +3,7 @@ package app.dunhollow.db.transport.session;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerLiveness;
 import app.dunhollow.db.transport.packet.PacketChannel;
+import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
 import app.dunhollow.db.transport.path.NetworkPath;
@@ -60,6 +61,7 @@ final class Session implements PathFinder.Listener {
   private long confirmationMicros;
   private long lastInitiationMicros;
   private long lastUsedMicros;
+  private long reportedRoundTripMicros;
   private long addressRenewalMicros = Long.MIN_VALUE;
   private volatile boolean confirmed;
   private boolean usable;
@@ -203,6 +205,7 @@ final class Session implements PathFinder.Listener {
       try {
         exchange.receivePacket(channel, decoded, encoded.length, nowMicros);
         renewValidatedAddress(channel, nowMicros);
+        reportPath();
         if (pathFinder != null && decoded.packet().getBulk()) {
           pathFinder.recordBulkPacket(channel, encoded.length, nowMicros);
         } else if (pathFinder != null && decoded.packet().getSegmentsCount() > 0) {
@@ -266,6 +269,7 @@ final class Session implements PathFinder.Listener {
     if (!usedPaths.equals(paths.getActivePaths())) {
       usedPaths = paths.getActivePaths();
       addressRenewalMicros = nowMicros;
+      reportedRoundTripMicros = 0;
       sender.handlePathChange(nowMicros);
       if (pathFinder != null) {
         pathFinder.handlePathChange();
@@ -322,6 +326,19 @@ final class Session implements PathFinder.Listener {
       pathFinder.close();
     }
     onChange.run();
+  }
+
+  private void reportPath() {
+    if (pathFinder != null && rtt.hasSample() && rtt.getMinMicros() != reportedRoundTripMicros) {
+      reportedRoundTripMicros = rtt.getMinMicros();
+      context
+          .policy()
+          .getHostPaths()
+          .recordPath(
+              peer.id(),
+              reportedRoundTripMicros,
+              paths.isReliable() ? Protocol.STREAM : Protocol.DATAGRAM);
+    }
   }
 
   private void renewValidatedAddress(PacketChannel channel, long nowMicros) {

@@ -18,14 +18,17 @@ import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.PacketNetwork;
+import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.path.DialPolicy;
+import app.dunhollow.db.transport.path.HostPaths;
 import app.dunhollow.db.transport.path.ValidatedAddresses;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 import app.dunhollow.db.transport.recovery.SharedBottlenecks;
 import app.dunhollow.db.transport.socket.BufferBudget;
 import app.dunhollow.db.transport.stream.MultiplexedStream;
 import app.dunhollow.db.transport.stream.PeerContext;
+import app.dunhollow.db.transport.wire.Ticket;
 import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -117,6 +120,22 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
           opened.add(stream);
         });
     return opened.get(0);
+  }
+
+  @Override
+  public void declareHost(MachineId host) {
+    Ticket ticket = context.handshaker().findLatestTicket();
+    context
+        .policy()
+        .getHostPaths()
+        .addHost(
+            host,
+            ticket == null || ticket.getRoundTripMillis() <= 0
+                ? null
+                : new HostPaths.Path(
+                    1_000L * ticket.getRoundTripMillis(),
+                    ticket.getOverTcp() ? Protocol.STREAM : Protocol.DATAGRAM,
+                    false));
   }
 
   @Override

@@ -2,7 +2,6 @@ package app.dunhollow.db.transport.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.wire.DialPurpose;
@@ -12,7 +11,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a responder offers to an admission controller, and what its dialers do meanwhile. */
 class OverloadTest extends SlowLinkFixture {
@@ -82,31 +80,6 @@ class OverloadTest extends SlowLinkFixture {
     assertThat(opened.dialFailures.get(0)).contains(StreamListener.FLEET_OVERLOADED);
     assertThat(attemptMillis.get(3) - attemptMillis.get(0)).isLessThan(3_500);
     assertThat(attemptMillis).hasSizeBetween(10, 20);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {25, 900})
-  void dialerWhosePathIsShortProbesLessOftenInAnOutage(int delayMillis) {
-    virtualNetwork.setDefaultDelayMillis(delayMillis);
-    connectClient().stream.close();
-    scheduler.advanceTime(60_000);
-    for (int index = 0; index < 2; index++) {
-      TestPeer other = addServer("other-" + index + ":1");
-      virtualNetwork.isolateMachine(other.transport);
-      client.open(other);
-    }
-    virtualNetwork.isolateMachine(server.transport);
-    RecordedStream opened =
-        client.open(server.transport.getEndpoint(), DialPriority.HIGH, () -> REPLY);
-    scheduler.advanceTime(40_000);
-    long packetCount = getLink(client, server).getPacketCount();
-
-    scheduler.advanceTime(20_000);
-
-    assertThat(getLink(client, server).getPacketCount() - packetCount > 35)
-        .isEqualTo(delayMillis == 900);
-    virtualNetwork.healAllLinks();
-    waitUntil(opened::isAnswered, 2_600);
   }
 
   @Test

@@ -33,6 +33,8 @@ final class HostSession implements StreamListener {
   /** Stays below the limit for a message to a host that does not know the sender yet. */
   private static final int MAX_BATCH_BYTES = 256 * 1024;
 
+  final DialPriority priority;
+
   private final LoadMember member;
   private final ShardContext context;
   private final HostLink link;
@@ -64,6 +66,7 @@ final class HostSession implements StreamListener {
   HostSession(LoadMember member, HostLink link, DialPriority priority) {
     this.member = member;
     this.link = link;
+    this.priority = priority;
     context = member.device.context;
     ByteString opening =
         OpeningMessage.encode(
@@ -71,6 +74,7 @@ final class HostSession implements StreamListener {
             priority == DialPriority.STANDBY
                 ? SyncMessage.getDefaultInstance()
                 : createOpeningMessage());
+    member.device.getNetwork().declareHost(link.host.id());
     stream = member.device.getNetwork().openStream(link.host, priority, () -> opening, this);
   }
 

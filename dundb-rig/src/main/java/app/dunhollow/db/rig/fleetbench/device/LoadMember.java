@@ -209,6 +209,7 @@ final class LoadMember implements JoinHedging.Donors {
     } else if (joining) {
       candidates = List.of();
     } else {
+      hostPolicy.recordRoundTrip(upstream.getRoundTripMillis());
       candidates =
           hostPolicy.selectBesideUpstream(
               hosts, hosts.get(upstreamRank).id(), upstream.getHostRoute(), false);
@@ -274,9 +275,17 @@ final class LoadMember implements JoinHedging.Donors {
     HostLink link = getLink(host.id());
     Candidate candidate =
         candidates.stream().filter(each -> each.id().equals(host.id())).findAny().orElse(null);
-    if (candidate == null) {
+    if (candidate == null
+        || (link.session != null
+            && link.session.getState() != JoinHedging.DonorState.CONNECTED
+            && requireNonNull(hostPolicy)
+                .replacesDial(link.session.priority, candidate.priority()))) {
       link.closeSession();
-    } else if (link.session != null) {
+    }
+    if (candidate == null) {
+      return;
+    }
+    if (link.session != null) {
       link.session.setActive(upstream == null || preferred || upstream.cannotReach(host.id()));
     } else if (getState(host.id()) == JoinHedging.DonorState.IDLE) {
       boolean expectsBacklog =

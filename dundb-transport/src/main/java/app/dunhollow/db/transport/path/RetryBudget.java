@@ -1,0 +1,188 @@
+package app.dunhollow.db.transport.path;
+
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.core.runtime.Environment;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The rate at which one device retries all hosts that do not answer. All devices of a region can be
+ * in that state together, and a host pays for each packet before it can refuse it. So the silent
+ * hosts take turns, one packet at a time. See journal/retry-budget.md. Thread-safe; it calls a
+ * {@link HostSearch} only in a task of its own.
+ */
+final class RetryBudget {
+  /** A turn follows after 7/8 to 9/8 of this, so a heal is noticed within a second. */
+  private static final long TURN_MICROS = 800_000;
+
+  /** Each host has a turn within this time, so that a heal of its link survives one lost packet. */
+  private static final long SWEEP_MICROS = 3_750_000;
+
+  /** Between two attempts with the protocol that has not worked last. */
+  private static final long FALLBACK_INTERVAL_MICROS = 5_500_000;
+
+  private static final long LOW_PRIORITY_FALLBACK_INTERVAL_MICROS = 30_000_000;
+
+  /** Exceeds the interval of a working session's heartbeats. */
+  private static final long OUTAGE_MICROS = 2_500_000;
+
+  /** For this long after an outage, the other hosts probably have the same storm of dials. */
+  private static final long STORM_MICROS = 10_000_000;
+
+  /** A refusal is not authenticated, so it keeps no other host from an attempt for longer. */
+  private static final long MAX_HOLD_MICROS = 10_000_000;
+
+  /** {@code attemptMicros} is when the search last sent a packet, or started. */
+  private record Waiting(DialPriority priority, long attemptMicros, long earliestTurnMicros) {}
+
+  private final Environment environment;
+  private final DeadlineTimer turnTimer;
+
+  /** From the oldest attempt to the newest. */
+  private final Map<HostSearch, Waiting> waitingSearches = new LinkedHashMap<>(4);
+
+  private long nextTurnMicros = Long.MIN_VALUE;
+  private long fallbackMicros = Long.MIN_VALUE / 2;
+  private long outageEndMicros = Long.MIN_VALUE / 2;
+  private long holdEndMicros = Long.MIN_VALUE;
+  private int connectionCount;
+
+  /** Since when searches have waited without any packet, or {@link Long#MAX_VALUE}. */
+  private volatile long silentSinceMicros = Long.MAX_VALUE;
+
+  RetryBudget(Environment environment) {
+    this.environment = environment;
+    turnTimer = new DeadlineTimer(environment, this, this::runTurn);
+  }
+
+  /** Gives {@code search} turns until {@link #removeSearch}. */
+  synchronized void addSearch(HostSearch search, DialPriority priority) {
+    long nowMicros = getNowMicros();
+    boolean first = waitingSearches.remove(search) == null;
+    // All devices of a lost host's groups start such a search together.
+    long delayMicros =
+        priority.isLow()
+            ? SWEEP_MICROS - (first ? environment.random().nextInt((int) SWEEP_MICROS) : 0)
+            : TURN_MICROS * 7 / 8;
+    waitingSearches.put(search, new Waiting(priority, nowMicros, nowMicros + delayMicros));
+    silentSinceMicros = Math.min(silentSinceMicros, nowMicros);
+    scheduleTurn();
+  }
+
+  synchronized void removeSearch(HostSearch search) {
+    if (waitingSearches.remove(search) != null) {
+      scheduleTurn();
+    }
+  }
+
+  /** Records a sign that the network works. If that ends an outage, the best hosts are dialed. */
+  void recordPacket(long nowMicros) {
+    if (silentSinceMicros != Long.MAX_VALUE) {
+      endSilence(nowMicros);
+    }
+  }
+
+  /** Makes the waiting searches of the priority {@code HIGH} send their flights at once. */
+  synchronized void resumePreferredSearches() {
+    waitingSearches
+        .entrySet()
+        .removeIf(
+            entry -> {
+              boolean preferred = entry.getValue().priority() == DialPriority.HIGH;
+              if (preferred) {
+                environment.scheduler().execute(entry.getKey()::resume);
+              }
+              return preferred;
+            });
+    scheduleTurn();
+  }
+
+  /**
+   * Records that a host has asked for no attempt before {@code retryMicros}. If the others are
+   * probably overloaded too, the searches below the priority {@code HIGH} wait for its outcome.
+   */
+  synchronized void recordOverload(long retryMicros, boolean fleetWide) {
+    if (fleetWide || getNowMicros() - outageEndMicros < STORM_MICROS) {
+      holdEndMicros = Math.max(holdEndMicros, retryMicros + HostSearch.MIN_ANSWER_TIMEOUT_MICROS);
+      scheduleTurn();
+    }
+  }
+
+  /** Returns whether a search with {@code priority} may send only in its turns. */
+  synchronized boolean isHeld(DialPriority priority) {
+    return priority != DialPriority.HIGH && getNowMicros() < holdEndMicros;
+  }
+
+  /** Returns whether a search with {@code priority} may try the other protocol now. */
+  synchronized boolean tryAcquireFallback(DialPriority priority) {
+    long nowMicros = getNowMicros();
+    boolean due =
+        nowMicros - fallbackMicros
+            >= (priority.isLow()
+                ? LOW_PRIORITY_FALLBACK_INTERVAL_MICROS
+                : FALLBACK_INTERVAL_MICROS);
+    if (due) {
+      fallbackMicros = nowMicros;
+    }
+    return due;
+  }
+
+  /** Returns the number of connections that the searches have started, with the caller's. */
+  synchronized int countConnection() {
+    return ++connectionCount;
+  }
+
+  private synchronized void endSilence(long nowMicros) {
+    if (silentSinceMicros <= nowMicros - OUTAGE_MICROS && !waitingSearches.isEmpty()) {
+      outageEndMicros = nowMicros;
+      resumePreferredSearches();
+    }
+    silentSinceMicros = Long.MAX_VALUE;
+  }
+
+  private void runTurn() {
+    long nowMicros = getNowMicros();
+    for (Map.Entry<HostSearch, Waiting> entry : waitingSearches.entrySet()) {
+      if (getDueMicros(entry.getValue()) <= nowMicros) {
+        HostSearch search = entry.getKey();
+        DialPriority priority = entry.getValue().priority();
+        boolean hasPreferredRival =
+            priority != DialPriority.HIGH
+                && waitingSearches.values().stream()
+                    .anyMatch(other -> other.priority() == DialPriority.HIGH);
+        environment.scheduler().execute(() -> search.takeTurn(hasPreferredRival));
+        int intervalMicros = (int) Math.min(TURN_MICROS, SWEEP_MICROS / waitingSearches.size());
+        // With random phases, the first packets after a region's outage are evenly spread.
+        nextTurnMicros =
+            nowMicros + intervalMicros * 7L / 8 + environment.random().nextInt(intervalMicros / 4);
+        addSearch(search, priority);
+        return;
+      }
+    }
+    scheduleTurn();
+  }
+
+  private void scheduleTurn() {
+    long dueMicros = Long.MAX_VALUE;
+    for (Waiting waiting : waitingSearches.values()) {
+      dueMicros = Math.min(dueMicros, getDueMicros(waiting));
+    }
+    if (waitingSearches.isEmpty()) {
+      silentSinceMicros = Long.MAX_VALUE;
+    }
+    turnTimer.moveTo(dueMicros);
+  }
+
+  private long getDueMicros(Waiting waiting) {
+    long dueMicros = waiting.earliestTurnMicros();
+    if (waiting.priority() != DialPriority.HIGH) {
+      dueMicros =
+          Math.max(dueMicros, Math.min(holdEndMicros, waiting.attemptMicros() + MAX_HOLD_MICROS));
+    }
+    return Math.max(dueMicros, nextTurnMicros);
+  }
+
+  private long getNowMicros() {
+    return environment.clock().getMonotonicMicros();
+  }
+}
