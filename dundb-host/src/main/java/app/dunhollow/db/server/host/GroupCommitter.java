@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +19,18 @@ import org.jspecify.annotations.Nullable;
 final class GroupCommitter {
   /**
    * The minimum time from the start of one batch to that of a batch with an urgent commit, such as
-   * the admission that a joiner awaits. A commit on an idle host does not wait.
+   * the admission that a joiner awaits.
    */
   static final long URGENT_INTERVAL_MILLIS = 2;
 
   /** The same for all other batches. A batch costs as much CPU time as four signature checks. */
   static final long BATCH_INTERVAL_MILLIS = 10;
+
+  /** Up to this share of the cores, CPU time is worth less than latency, and no batch waits. */
+  private static final double IDLE_UTILIZATION = 0.15;
+
+  /** From this share on, the full intervals apply. */
+  private static final double BUSY_UTILIZATION = 0.4;
 
   private record PendingCommit(
       HostStorage.Write write, boolean sync, Consumer<@Nullable RuntimeException> callback) {}
@@ -31,13 +38,16 @@ final class GroupCommitter {
   private final HostStorage storage;
   private final Scheduler writer;
   private final Clock clock;
+  private final DoubleSupplier cpuUtilization;
   private Queue<PendingCommit> pendingCommits = new ArrayDeque<>();
   private long lastStartMillis = Long.MIN_VALUE / 2;
   private long nextStartMillis = Long.MAX_VALUE;
   private Cancellable timer = () -> {};
 
   /** The timers of {@code writer} block on the disk, so no other task may depend on them. */
-  GroupCommitter(HostStorage storage, Scheduler writer, Clock clock) {
+  GroupCommitter(
+      HostStorage storage, Scheduler writer, Clock clock, DoubleSupplier cpuUtilization) {
+    this.cpuUtilization = cpuUtilization;
     this.storage = storage;
     this.writer = writer;
     this.clock = clock;
@@ -53,9 +63,7 @@ final class GroupCommitter {
       boolean urgent,
       Consumer<@Nullable RuntimeException> callback) {
     long nowMillis = clock.getMonotonicMillis();
-    long dueMillis =
-        Math.max(
-            nowMillis, lastStartMillis + (urgent ? URGENT_INTERVAL_MILLIS : BATCH_INTERVAL_MILLIS));
+    long dueMillis = Math.max(nowMillis, lastStartMillis + computeIntervalMillis(urgent));
     if (dueMillis < nextStartMillis) {
       Cancellable laterTimer = timer;
       timer = writer.schedule(dueMillis - nowMillis, this::writeBatch);
@@ -63,6 +71,14 @@ final class GroupCommitter {
       laterTimer.cancel();
     }
     pendingCommits.add(new PendingCommit(write, sync, callback));
+  }
+
+  private long computeIntervalMillis(boolean urgent) {
+    double load =
+        (cpuUtilization.getAsDouble() - IDLE_UTILIZATION) / (BUSY_UTILIZATION - IDLE_UTILIZATION);
+    return Math.min(
+        urgent ? URGENT_INTERVAL_MILLIS : BATCH_INTERVAL_MILLIS,
+        Math.round(load * BATCH_INTERVAL_MILLIS));
   }
 
   private void writeBatch() {

@@ -92,7 +92,8 @@ public final class Host implements MeterBinder, AutoCloseable {
               new LoadSignals(
                   this::getQueueDelayMillis,
                   transport::countUnsentBytes,
-                  Runtime.getRuntime().availableProcessors()),
+                  Runtime.getRuntime().availableProcessors(),
+                  new CpuUtilization()),
               listFiles::saveList);
       service.startUsageScans();
       HostList lastListed = listFiles.readLastListed();

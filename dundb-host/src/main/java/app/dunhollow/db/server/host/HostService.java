@@ -77,7 +77,8 @@ public final class HostService implements MeterBinder {
             machine,
             policy,
             storage::getStore,
-            new GroupCommitter(storage, writer, machine.environment().clock()),
+            new GroupCommitter(
+                storage, writer, machine.environment().clock(), signals.cpuUtilization()),
             new UsageIndex(machine, policy, storage));
     admission = new AdmissionController(machine.environment(), signals, policy);
     requests =

@@ -62,7 +62,8 @@ class BucketDigestTest {
     VirtualHost host = fleet.hosts.get(0);
     FleetPolicy policy = new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL);
     SerialExecutor executor = new SerialExecutor(fleet.scheduler);
-    GroupCommitter committer = new GroupCommitter(host.storage, fleet.scheduler, fleet.scheduler);
+    GroupCommitter committer =
+        new GroupCommitter(host.storage, fleet.scheduler, fleet.scheduler, () -> 1);
     DigestIndex index =
         new DigestIndex(
             new MaintenanceContext(

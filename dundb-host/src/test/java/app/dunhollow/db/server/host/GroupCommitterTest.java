@@ -32,7 +32,19 @@ class GroupCommitterTest {
 
   @Test
   void urgentCommitStartsItsBatchEarly() {
-    GroupCommitter committer = new GroupCommitter(host.storage, fleet.scheduler, fleet.scheduler);
+    assertThat(timeCommits(1)).containsExactly(0L, 10L, 12L, 12L);
+  }
+
+  @Test
+  void intervalShrinksWithTheCpuUtilization() {
+    assertThat(timeCommits(0.25)).containsExactly(0L, 4L, 6L, 6L);
+    assertThat(timeCommits(0.1)).containsExactly(0L, 0L, 0L, 0L);
+  }
+
+  /** Returns the ends of two consecutive commits, and then of an ordinary and an urgent one. */
+  private List<Long> timeCommits(double cpuUtilization) {
+    GroupCommitter committer =
+        new GroupCommitter(host.storage, fleet.scheduler, fleet.scheduler, () -> cpuUtilization);
     HostStorage.Write write =
         new HostStorage.Write(
             host.storage.getStore(fleet.foundOfflineGroups(1).get(0).groupId),
@@ -55,7 +67,7 @@ class GroupCommitterTest {
     submit.accept(true);
     fleet.scheduler.advanceTime(100);
 
-    assertThat(times).containsExactly(0L, 10L, 12L, 12L);
+    return times;
   }
 
   @Test
