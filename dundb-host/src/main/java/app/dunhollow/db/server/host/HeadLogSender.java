@@ -111,12 +111,10 @@ final class HeadLogSender {
     return position == log.getEnd() ? batches : null;
   }
 
-  /** Records that the device has been sent all of {@code log}. Returns whether that is more. */
-  boolean markSent(EntryLog log) {
-    boolean advanced = !sentPrefix.equals(log.getPrefix());
+  /** Records that the device has been sent all of {@code log}. */
+  void markSent(EntryLog log) {
     sentPrefix = log.getPrefix();
     coverage = null;
-    return advanced;
   }
 
   /** Forgets what refers to the loaded log, which a passive session must not keep in memory. */

@@ -47,6 +47,8 @@ final class HeadReplica {
   /** So many admissions stay well within the size of one append. */
   private static final int MAX_DELAYED_ENTRY_COUNT = 32;
 
+  private static final int MIN_CACHED_TIP_COUNT = 10;
+
   private final Machine machine;
   private final GroupId groupId;
   private final HostedStore groupStore;
@@ -84,7 +86,7 @@ final class HeadReplica {
   private boolean snapshotDue;
   private int deviceCount;
 
-  /** Null unless a device has joined recently. */
+  /** Null unless a device has joined recently, or many are connected. */
   private @Nullable FanOutPacer pacer;
 
   /** When the entries that {@link #pacer} holds back are due, or {@link Long#MAX_VALUE}. */
@@ -295,9 +297,13 @@ final class HeadReplica {
     return head != null && !head.log().isDurable();
   }
 
-  /** Buffers the changed cursors, and returns whether any record awaits {@link #beginCommit}. */
+  /** Buffers the due cursors, and returns whether any record awaits {@link #beginCommit}. */
   boolean saveCursors() {
-    sessions.forEach(session -> session.saveCursor(getStore()));
+    for (HeadSession session : sessions) {
+      if (session.isCursorDue()) {
+        session.saveCursor(getStore());
+      }
+    }
     return store != null && store.hasChanges();
   }
 
@@ -325,8 +331,13 @@ final class HeadReplica {
     Route route = sessions.isEmpty() ? Route.getDefaultInstance() : createRoute();
     Route listingRoute = listsConnectedPeers() ? addConnectedPeers(route) : route;
     fanOutMillis = Long.MAX_VALUE;
+    if (pacer == null && sessions.size() >= FanOutPacer.MIN_PACED_SESSION_COUNT) {
+      pacer = new FanOutPacer(machine.environment().clock());
+    }
     boolean holdsFanOut =
-        pacer != null && head != null && !pacer.tryRelease(head.log(), this::pollFanOutDeadline);
+        pacer != null
+            && head != null
+            && !pacer.tryRelease(head.log(), sessions.size(), this::pollFanOutDeadline);
     for (HeadSession session : sessions) {
       try {
         served =
@@ -357,6 +368,11 @@ final class HeadReplica {
   /** Returns whether a connected writer should be asked for a snapshot after a pause. */
   boolean needsSnapshot() {
     return snapshotDue && sessions.stream().anyMatch(HeadSession::canBuildSnapshot);
+  }
+
+  /** Returns whether the log has so many tips that its next use is near, and its load costly. */
+  boolean isWorthCaching() {
+    return head != null && head.log().getAncestry().getTipCount() >= MIN_CACHED_TIP_COUNT;
   }
 
   /** Frees all but the sessions. No change may be buffered, and no report awaited. */

@@ -41,6 +41,15 @@ final class HeadSession {
 
   private static final int MAX_AWAITED_BATCH_COUNT = 1_024;
 
+  /**
+   * Positions that nobody has requested get a batch of their own only at this lag. A smaller one
+   * costs the next opening message at most as many tips, and saves two packets per delivery.
+   */
+  static final int MAX_POSITION_LAG = 16;
+
+  /** A cursor that a crash has outdated only lengthens the next summary. */
+  private static final long CURSOR_SAVE_INTERVAL_MILLIS = 60_000;
+
   /** The device's log up to {@code peerPosition} is within this host's up to {@code localEnd}. */
   private record AwaitedBatch(long peerPosition, long localEnd) {}
 
@@ -73,11 +82,12 @@ final class HeadSession {
   private Route hostRoute;
   private CursorRecord cursor;
   private boolean cursorChanged;
+  private long cursorSaveMillis;
   private long replicatedPosition;
   private boolean batchOwed;
 
-  /** Whether the device lacks a position that is not worth a batch of its own at once. */
-  private boolean positionOwed;
+  /** The position of this log in the latest batch. */
+  private long announcedPosition;
 
   /** The position of the device's log that it knows to be confirmed. */
   private long confirmedPosition;
@@ -98,6 +108,8 @@ final class HeadSession {
     SyncMessage message = handover.opening();
     LogSummary summary = message.getState().getSummary();
     sender = new HeadLogSender(summary.getCursor());
+    announcedPosition = summary.getCursor().getPosition();
+    cursorSaveMillis = getNowMillis() + CURSOR_SAVE_INTERVAL_MILLIS;
     route = message.getState().getRoute();
     peerPulls = message.getState().getPullsBacklog();
     hostRoute = handover.hostRoute();
@@ -272,7 +284,7 @@ final class HeadSession {
       if (batches == null) {
         return false;
       }
-      positionOwed |= sender.markSent(head.log());
+      sender.markSent(head.log());
     }
     if (batchOwed
         || batches.get(0).getEntriesCount() > 0
@@ -284,14 +296,22 @@ final class HeadSession {
 
   /** Sends the positions that have waited for another batch. The log must be durable. */
   void sendPositions() {
-    if (positionOwed && opening == null) {
+    long peerLag =
+        lastBatch == null ? 0 : lastBatch.getPosition().getPosition() - confirmedPosition;
+    long ownLag = sender.getSentPrefix().getPosition() - announcedPosition;
+    if (opening == null && Math.max(peerLag, ownLag) >= MAX_POSITION_LAG) {
       sendBatches(List.of(Batch.newBuilder()));
     }
+  }
+
+  boolean isCursorDue() {
+    return cursorChanged && getNowMillis() >= cursorSaveMillis;
   }
 
   void saveCursor(RecordStore store) {
     if (cursorChanged) {
       cursorChanged = false;
+      cursorSaveMillis = getNowMillis() + CURSOR_SAVE_INTERVAL_MILLIS;
       store.putMessage(PeerCursors.createCursorKey(getPeer()), cursor);
     }
   }
@@ -368,9 +388,11 @@ final class HeadSession {
     if (features.getAllowedLevel() < FeatureSet.LATEST_LEVEL) {
       advanced = DeviceSightings.addSighting(advanced, machine.confirmedClock(), 0);
     }
+    if (!cursor.hasReceived() || advanced.getSeenDay() != cursor.getSeenDay()) {
+      cursorSaveMillis = Long.MIN_VALUE;
+    }
     cursorChanged |= !advanced.equals(cursor);
     cursor = advanced;
-    positionOwed |= batch.getPosition().getPosition() != confirmedPosition;
     if (batch.getConfirmationRequested()) {
       awaitedBatches.add(new AwaitedBatch(batch.getPosition().getPosition(), logEnd));
     }
@@ -476,8 +498,12 @@ final class HeadSession {
       sendMessage(SyncMessage.newBuilder().setBatch(batch));
     }
     confirmedPosition = Math.max(confirmedPosition, storedPosition);
+    announcedPosition = sender.getSentPrefix().getPosition();
     batchOwed = false;
-    positionOwed = false;
+  }
+
+  private long getNowMillis() {
+    return machine.environment().clock().getMonotonicMillis();
   }
 
   private void sendMessage(SyncMessage.Builder message) {

@@ -51,6 +51,9 @@ final class HostedGroup implements ReplicaListener {
   /** After this time without an event, the head frees the log, and the engine may be unloaded. */
   static final long QUIET_MILLIS = 1_000;
 
+  /** For a log that {@link HeadReplica#isWorthCaching}. See journal/host-region-mix.md. */
+  static final long CACHE_MILLIS = 10_000;
+
   /** A busy group sends its delayed positions and saves its cursors at this interval. */
   private static final long MAX_SAVE_DELAY_MILLIS = 20_000;
 
@@ -77,7 +80,7 @@ final class HostedGroup implements ReplicaListener {
   private volatile boolean used;
 
   private boolean passQueued;
-  private boolean timerScheduled;
+  private long timerMillis = Long.MAX_VALUE;
 
   /** The head's latest event, or the latest event that required the engine. */
   private long lastUseMillis;
@@ -441,18 +444,20 @@ final class HostedGroup implements ReplicaListener {
     LOG.warn("Loading the engine after a failure: groupId={}, cause={}", groupId, cause.toString());
   }
 
+  /** A timer that is already due sooner stays, and a later one becomes void. */
   private void scheduleTimer(long delayMillis) {
-    if (!timerScheduled) {
-      replica.getExecutor().schedule(delayMillis, this::handleTimer);
-      timerScheduled = true;
+    long dueMillis = clock.getMonotonicMillis() + delayMillis;
+    if (dueMillis < timerMillis) {
+      replica.getExecutor().schedule(delayMillis, () -> handleTimer(dueMillis));
+      timerMillis = dueMillis;
     }
   }
 
-  private void handleTimer() {
-    timerScheduled = false;
-    if (replica.isClosed()) {
+  private void handleTimer(long dueMillis) {
+    if (dueMillis != timerMillis || replica.isClosed()) {
       return;
     }
+    timerMillis = Long.MAX_VALUE;
     long nowMillis = clock.getMonotonicMillis();
     long holdMillis = QUIET_MILLIS;
     if (engineStreams != null) {
@@ -479,12 +484,15 @@ final class HostedGroup implements ReplicaListener {
       return;
     }
     lastSaveMillis = clock.getMonotonicMillis();
+    long cacheEndMillis = lastUseMillis + CACHE_MILLIS;
     head.getSessions().forEach(HeadSession::sendPositions);
     commitHeadIf(
         head.saveCursors(),
         () -> {
           if (forwarder.isPending() || head.getNextPassMillis() != Long.MAX_VALUE) {
             requestPass();
+          } else if (quiet && head.isWorthCaching() && cacheEndMillis > lastSaveMillis) {
+            scheduleTimer(cacheEndMillis - lastSaveMillis);
           } else if (quiet) {
             head.unloadHead();
             closeIfIdle();

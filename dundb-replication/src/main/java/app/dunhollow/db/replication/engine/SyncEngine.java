@@ -375,7 +375,8 @@ abstract class SyncEngine implements ChannelTable.Listener {
 
   /** Sends what is due, and asks for the confirmation of {@code awaitedPosition}. */
   final void sendLog(long awaitedPosition) {
-    boolean holdFanOut = !pacer.tryRelease(state.getLog(), loop::pollDeadline);
+    boolean holdFanOut =
+        !pacer.tryRelease(state.getLog(), state.isHost() ? sessions.size() : 0, loop::pollDeadline);
     int confirmingDevices = state.isHost() ? 0 : pacer.getMaxConfirmingPeers();
     for (SyncSession session : sessions) {
       boolean confirms = session.isPeerHost() || confirmingDevices > 0;

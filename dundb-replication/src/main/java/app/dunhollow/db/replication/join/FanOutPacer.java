@@ -13,8 +13,16 @@ import java.util.function.LongPredicate;
  * Batches a donor's control records and its new members' commits during a burst of joins. Each
  * admission and each first write would otherwise cost every member a packet and an fsync; see
  * journal/classroom-cpu.md. Any other commit is sent at once, with the entries before it.
+ *
+ * <p>On a host it also limits the batches per second of a group with many sessions; see
+ * journal/host-region-mix.md.
  */
 public final class FanOutPacer {
+  public static final int MIN_PACED_SESSION_COUNT = 20;
+
+  /** So a group causes at most 500 batches a second, until {@link #BATCH_INTERVAL_MILLIS} binds. */
+  private static final long INTERVAL_MILLIS_PER_SESSION = 2;
+
   private static final int BURST_JOIN_COUNT = 16;
   private static final long BURST_MILLIS = 10_000;
   private static final int BURST_CONFIRMING_PEERS = 4;
@@ -30,6 +38,7 @@ public final class FanOutPacer {
   private long inspectedLogEnd;
   private long releasedLogEnd;
   private long nextReleaseMillis = Long.MIN_VALUE;
+  private long earliestReleaseMillis = Long.MIN_VALUE;
 
   public FanOutPacer(Clock clock) {
     this.clock = clock;
@@ -57,11 +66,16 @@ public final class FanOutPacer {
   /**
    * Returns whether this pass sends new entries to the devices that are otherwise up to date.
    * {@code pollDeadline} returns whether a monotonic time has passed, and else sets a timer.
+   *
+   * @param hostSessionCount the sessions of a host; 0 on a device
    */
-  public boolean tryRelease(EntryLog log, LongPredicate pollDeadline) {
+  public boolean tryRelease(EntryLog log, int hostSessionCount, LongPredicate pollDeadline) {
     long logEnd = log.getEnd();
     if (logEnd == releasedLogEnd) {
       return true;
+    }
+    if (!pollDeadline.test(earliestReleaseMillis)) {
+      return false;
     }
     long nowMillis = clock.getMonotonicMillis();
     if (nowMillis < nextReleaseMillis
@@ -71,6 +85,11 @@ public final class FanOutPacer {
     }
     releasedLogEnd = logEnd;
     inspectedLogEnd = logEnd;
+    if (hostSessionCount >= MIN_PACED_SESSION_COUNT) {
+      earliestReleaseMillis =
+          nowMillis
+              + Math.min(BATCH_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_SESSION * hostSessionCount);
+    }
     if (isInBurst()) {
       nextReleaseMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }
