@@ -84,6 +84,9 @@ public enum Feature {
   /** A host delays the work of devices, and refuses most handshakes, for some seconds. */
   OVERLOADED_HOSTS(25),
 
+  /** Hosts act as if they stored many groups, and so rely on digests and tails, not on sessions. */
+  LARGE_HOSTS(50),
+
   /**
    * Groups have a retention period of seconds, and admins purge. At the end, a faulty builder
    * proposes a checkpoint, and a device returns from below the erased range with unsent writes.

@@ -47,6 +47,11 @@ final class SimulatedHostStorage implements HostStorage {
   }
 
   @Override
+  public boolean hasManyGroups() {
+    return host.world.findChoices(Feature.LARGE_HOSTS).isPresent();
+  }
+
+  @Override
   public List<GroupSummary> listSummaries(ByteString afterGroupId, int limit) {
     return host.world.groups.stream()
         .map(group -> group.getId().bytes())
