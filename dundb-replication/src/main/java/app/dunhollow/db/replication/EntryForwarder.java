@@ -19,10 +19,13 @@ public interface EntryForwarder {
    */
   boolean tryForward(EntryLog log, long startPosition, List<Endpoint> otherHosts);
 
+  /** Sends each host that has reported another frontier what it lacks of the durable log. */
+  void sendRetries(EntryLog log);
+
   /** Returns the prefix of {@code log} that {@code host} has reported as stored, or 0. */
   long getStoredPosition(MachineId host, EntryLog log);
 
-  /** Returns whether a report is awaited, or a failure has yet to be taken. */
+  /** Returns whether a report or a retry is awaited, or a failure has yet to be taken. */
   boolean isPending();
 
   /** Returns whether a host has refused entries or has not answered since the previous call. */

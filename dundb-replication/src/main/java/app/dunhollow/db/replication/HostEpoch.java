@@ -24,6 +24,9 @@ public final class HostEpoch {
   /** The hosts whose summaries have all arrived. Their later outages do not change that. */
   private final Set<MachineId> summarizedHosts = ConcurrentHashMap.newKeySet();
 
+  /** The copies of the other hosts whose summaries were requested ahead of the rest. */
+  private final Set<RemoteCopy> comparedCopies = ConcurrentHashMap.newKeySet();
+
   /** The copies whose first summary differed, and that have not been fetched. */
   private final Set<RemoteCopy> differentCopies = ConcurrentHashMap.newKeySet();
 
@@ -58,7 +61,7 @@ public final class HostEpoch {
 
   /** Records a different summary. Later comparisons are ignored, because they race with writes. */
   public void markDifferent(GroupId groupId, MachineId host) {
-    if (!summarizedHosts.contains(host)) {
+    if (!hasCompared(groupId, host)) {
       differentCopies.add(new RemoteCopy(groupId, host));
     }
   }
@@ -68,10 +71,25 @@ public final class HostEpoch {
     differentCopies.remove(new RemoteCopy(groupId, host));
   }
 
+  /** Records a summary that was requested in this epoch. Call it after {@link #markDifferent}. */
+  public void markCompared(GroupId groupId, MachineId host) {
+    if (!summarizedHosts.contains(host)) {
+      comparedCopies.add(new RemoteCopy(groupId, host));
+    }
+  }
+
+  /** Returns whether {@code host} has sent its summary of the group, or has none. */
+  public boolean hasCompared(GroupId groupId, MachineId host) {
+    // In this order, because markSummarized moves a host from the first set to the second.
+    return (!comparedCopies.isEmpty() && comparedCopies.contains(new RemoteCopy(groupId, host)))
+        || summarizedHosts.contains(host);
+  }
+
   /** Records the end of a scan by {@code host} that began in this epoch. */
   public void markSummarized(MachineId host) {
     summarizedHosts.add(host);
     everSummarizedHosts.add(host);
+    comparedCopies.removeIf(copy -> copy.host().equals(host));
   }
 
   /** Returns whether {@link #markSummarized} was called for {@code host} under any host list. */
@@ -86,6 +104,7 @@ public final class HostEpoch {
   public void discardSummaries(Predicate<GroupId> keepsOwners) {
     earlierSummaries = new EarlierSummaries(new HashSet<>(summarizedHosts), keepsOwners);
     summarizedHosts.clear();
+    comparedCopies.removeIf(copy -> !keepsOwners.test(copy.groupId()));
   }
 
   /**
@@ -94,7 +113,7 @@ public final class HostEpoch {
    */
   public boolean isCoveredBySummaries(GroupId groupId, MachineId host) {
     EarlierSummaries earlier = earlierSummaries;
-    return (summarizedHosts.contains(host)
+    return (hasCompared(groupId, host)
             || (earlier.hosts().contains(host) && earlier.keepsOwners().test(groupId)))
         && !differentCopies.contains(new RemoteCopy(groupId, host))
         && !erasedGroups.contains(groupId);

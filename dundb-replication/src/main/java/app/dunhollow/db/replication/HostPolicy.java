@@ -102,6 +102,11 @@ public interface HostPolicy {
     return 0L;
   }
 
+  /** Returns whether this host stores so many groups that it must not sync each in sessions. */
+  default boolean hasManyGroups() {
+    return false;
+  }
+
   /** Returns whether background repair is going to fetch the group, or is fetching it. */
   default boolean isAwaitingRepair(GroupId groupId) {
     return false;

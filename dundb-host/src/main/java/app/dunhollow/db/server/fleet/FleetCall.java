@@ -9,6 +9,7 @@ import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
+import app.dunhollow.db.server.proto.GroupFrontier;
 import app.dunhollow.db.server.proto.GroupSummary;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
@@ -119,12 +120,13 @@ public final class FleetCall implements StreamListener {
     }
     return switch (request.getKindCase()) {
       case TAILS ->
-          request.getTails().getGroupsList().stream().map(GroupSummary::getGroupId).toList();
+          request.getTails().getGroupsList().stream().map(GroupFrontier::getGroupId).toList();
       case SUMMARIES ->
           request.getSummaries().getGroupsList().stream().map(GroupSummary::getGroupId).toList();
       case SYNC_GROUP_ID -> List.of(request.getSyncGroupId());
       case DIGEST_GROUP_ID -> List.of(request.getDigestGroupId());
       case COPY -> request.getCopy().getGroupIdsList();
+      case DIGESTS -> request.getDigests().getGroupIdsList();
       case RANGE_DIGESTS, KIND_NOT_SET -> List.of();
     };
   }

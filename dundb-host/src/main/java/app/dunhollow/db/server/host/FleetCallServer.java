@@ -128,6 +128,16 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
                       sendResponse.accept(failure == null);
                     });
       }
+      case DIGESTS -> {
+        var unused =
+            CompletableFuture.runAsync(
+                    () ->
+                        response.addAllSummaries(
+                            maintenance.receiver.readSummaries(
+                                request.getDigests().getGroupIdsList())),
+                    context.executor().getScheduler()::execute)
+                .whenComplete((result, failure) -> sendResponse.accept(failure == null));
+      }
       case DIGEST_GROUP_ID ->
           maintenance.scrubber.findVerifiedDigest(
               new GroupId(request.getDigestGroupId()),

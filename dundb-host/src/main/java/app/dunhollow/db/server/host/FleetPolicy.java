@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * which groups can differ from their copies on other hosts. Thread-safe.
  */
 final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
-  private static final long COMPARISON_TIMEOUT_MILLIS = 30_000;
 
   /** For this long after a host has returned, its differences count as those of its outage. */
   private static final long OUTAGE_MEMORY_MILLIS = 120_000;
@@ -54,7 +54,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private final Set<MachineId> comparedHosts = ConcurrentHashMap.newKeySet();
 
   /** See {@link #expectComparison}. */
-  private final Map<MachineId, Long> comparisonDeadlines = new ConcurrentHashMap<>();
+  private final Set<MachineId> comparingHosts = ConcurrentHashMap.newKeySet();
 
   /** The groups whose latest sync has not reached all of their hosts. */
   private final Set<GroupId> unsynchronizedGroups = ConcurrentHashMap.newKeySet();
@@ -68,6 +68,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private final QuotaRefusals quotaRefusals;
   private volatile @Nullable WatchServer watchServer;
   private volatile BiConsumer<GroupId, MachineId> entryListener = (groupId, peer) -> {};
+  private volatile BooleanSupplier hasManyGroups = () -> false;
 
   /** What each host announced in its latest answer to a poll. */
   private final Map<MachineId, FeatureSet> hostFeatures = new ConcurrentHashMap<>();
@@ -80,6 +81,15 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     quotaRefusals = new QuotaRefusals(environment.clock());
     fleetClock = new FleetClock(environment.clock());
     pauseDetector = new PauseDetector(environment, this::beginEpoch);
+  }
+
+  void setStorage(HostStorage storage) {
+    hasManyGroups = storage::hasManyGroups;
+  }
+
+  @Override
+  public boolean hasManyGroups() {
+    return hasManyGroups.getAsBoolean();
   }
 
   void setWatchServer(WatchServer server) {
@@ -111,7 +121,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
     fleetClock.discardTimes();
     unreachableHosts.clear();
     reachedHosts.clear();
-    comparisonDeadlines.clear();
+    comparingHosts.clear();
     comparedHosts.clear();
     epoch = new HostEpoch(environment.random().nextLong());
   }
@@ -161,7 +171,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
 
   void markUnreachable(MachineId host) {
     comparedHosts.remove(host);
-    comparisonDeadlines.remove(host);
+    comparingHosts.remove(host);
     unreachableHosts.add(host);
   }
 
@@ -228,19 +238,15 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
 
   /**
    * Lets the reachable {@code host} count as compared while that comparison runs, so that the
-   * groups in use open no sessions to find their differences. An append still needs equal
-   * frontiers.
+   * groups in use open no sessions to find their differences. An append finds them too.
    */
   void expectComparison(MachineId host) {
-    comparisonDeadlines.put(
-        host, environment.clock().getMonotonicMillis() + COMPARISON_TIMEOUT_MILLIS);
+    comparingHosts.add(host);
   }
 
   boolean isCompared(MachineId host) {
     pauseDetector.checkClock();
-    return comparedHosts.contains(host)
-        || environment.clock().getMonotonicMillis()
-            < comparisonDeadlines.getOrDefault(host, Long.MIN_VALUE);
+    return comparedHosts.contains(host) || comparingHosts.contains(host);
   }
 
   int countComparedHosts() {
@@ -313,7 +319,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   @Override
   public boolean isSynchronized(GroupId groupId, List<Endpoint> otherHosts) {
     return otherHosts.stream().allMatch(host -> isCompared(host.id()))
-        && !isAwaitingRepair(groupId)
+        && (!isAwaitingRepair(groupId) || hasManyGroups())
         && !unsynchronizedGroups.contains(groupId);
   }
 

@@ -4,33 +4,44 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.EntryForwarder;
+import app.dunhollow.db.replication.log.AppendResult;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.server.proto.Append;
+import app.dunhollow.db.server.proto.LogTail;
 import com.google.protobuf.ByteString;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link EntryForwarder} of one group, on the host's {@link ReplicationSender}. */
 final class GroupForwarder implements EntryForwarder {
-  /** More belongs in a session, whose flow control does not delay the other groups. */
-  private static final int MAX_APPEND_BYTES = 64 * 1024;
-
   /** So many appends leave without a delay after one from another owner. */
   private static final int PROMPT_APPEND_COUNT = 16;
 
   /** A prefix of the log, and the number of the append that ended with it. */
   private record SentPrefix(long appendNumber, LogPosition prefix) {}
 
-  /** The number of hosts that have not failed one append. */
-  private static final class AppendState {
-    int hostCount;
+  /** What is known about one other owner until {@link #discardReports}. */
+  private static final class Target {
+    final Endpoint host;
+    @Nullable SentPrefix stored;
 
-    AppendState(int hostCount) {
-      this.hostCount = hostCount;
+    /** The number of the latest append that has failed for good, unless a later one is stored. */
+    long failedNumber;
+
+    long retryNumber;
+
+    /** The frontier that the host has reported, until the retry is sent. */
+    List<EntryId> tips = List.of();
+
+    Target(Endpoint host) {
+      this.host = host;
     }
   }
 
@@ -39,11 +50,13 @@ final class GroupForwarder implements EntryForwarder {
   private final Executor executor;
   private final Runnable onReport;
   private final Supplier<HostedGroups.Listener> listener;
-  private final Map<MachineId, SentPrefix> storedPrefixes = new HashMap<>(0);
+  private final Map<MachineId, Target> targets = new LinkedHashMap<>(0);
+  private List<Target> latestTargets = List.of();
   private LogPosition sentPrefix = LogPosition.getDefaultInstance();
   private long appendCount;
   private long promptUntilAppendCount;
   private int pendingCount;
+  private boolean retryDue;
   private boolean failed;
 
   /** {@code onReport} runs on {@code executor}, which is the group's. */
@@ -76,42 +89,63 @@ final class GroupForwarder implements EntryForwarder {
     if (otherHosts.isEmpty() || prefix.equals(sentPrefix)) {
       return true;
     }
-    List<ByteString> entries = log.readPlainEntries(startPosition, MAX_APPEND_BYTES);
+    List<ByteString> entries = log.readPlainEntries(startPosition, LogTails.MAX_BYTES);
     if (entries == null) {
       return false;
     }
     Append append =
-        Append.newBuilder()
-            .setGroupId(groupId.bytes())
-            .addAllEntries(entries)
+        createAppend(prefix, entries)
             .setFrontierHash(log.getAncestry().computeFrontierHash(List.of()))
-            .setPosition(prefix.getPosition())
-            .setRunningHash(prefix.getRunningHash())
             .build();
     sentPrefix = prefix;
     SentPrefix sent = new SentPrefix(++appendCount, prefix);
-    AppendState state = new AppendState(otherHosts.size());
+
     Endpoint spareHost = mayDelayAppends() ? sender.selectSpareHost(otherHosts) : null;
+    latestTargets = new ArrayList<>(otherHosts.size());
     for (Endpoint host : otherHosts) {
-      pendingCount++;
-      sender.sendAppend(
-          host,
-          append,
-          host.equals(spareHost),
-          stored -> executor.execute(() -> recordReport(host.id(), sent, state, stored)));
+      Target target = targets.computeIfAbsent(host.id(), id -> new Target(host));
+      latestTargets.add(target);
+      sendAppend(target, append, sent, host.equals(spareHost));
     }
     return true;
   }
 
   @Override
+  public void sendRetries(EntryLog log) {
+    if (!retryDue) {
+      return;
+    }
+    retryDue = false;
+    for (Target target : targets.values()) {
+      if (target.tips.isEmpty()) {
+        continue;
+      }
+      LogTail tail = LogTails.findTail(log, target.tips);
+      target.tips = List.of();
+      target.retryNumber = ++appendCount;
+      if (tail == null) {
+        recordFailure(target, appendCount);
+      } else {
+        Append.Builder append = createAppend(log.getPrefix(), tail.getEntriesList());
+        sendAppend(
+            target,
+            append.addAllTips(tail.getTipsList()).build(),
+            new SentPrefix(appendCount, log.getPrefix()),
+            /* spare= */ false);
+      }
+    }
+  }
+
+  @Override
   public long getStoredPosition(MachineId host, EntryLog log) {
-    SentPrefix stored = storedPrefixes.get(host);
+    Target target = targets.get(host);
+    SentPrefix stored = target == null ? null : target.stored;
     return stored != null && log.hasPrefix(stored.prefix()) ? stored.prefix().getPosition() : 0;
   }
 
   @Override
   public boolean isPending() {
-    return pendingCount > 0 || failed;
+    return pendingCount > 0 || retryDue || failed;
   }
 
   @Override
@@ -126,7 +160,9 @@ final class GroupForwarder implements EntryForwarder {
     promptUntilAppendCount = appendCount + PROMPT_APPEND_COUNT;
   }
 
-  /** Returns false if a delayed append would probably cross another owner's, which fails both. */
+  /**
+   * Returns false if a delayed append would probably cross another owner's, which costs a retry.
+   */
   boolean mayDelayAppends() {
     return appendCount >= promptUntilAppendCount;
   }
@@ -142,8 +178,9 @@ final class GroupForwarder implements EntryForwarder {
 
   @Override
   public void discardReports() {
-    if (pendingCount == 0) {
-      storedPrefixes.clear();
+    if (pendingCount == 0 && !retryDue) {
+      targets.clear();
+      latestTargets = List.of();
       sentPrefix = LogPosition.getDefaultInstance();
     }
   }
@@ -153,19 +190,53 @@ final class GroupForwarder implements EntryForwarder {
     listener.get().onUnconfirmed(hosts);
   }
 
+  private void sendAppend(Target target, Append append, SentPrefix sent, boolean spare) {
+    pendingCount++;
+    sender.sendAppend(
+        target.host,
+        append,
+        spare,
+        result -> executor.execute(() -> recordReport(target, sent, result)));
+  }
+
+  private Append.Builder createAppend(LogPosition prefix, List<ByteString> entries) {
+    return Append.newBuilder()
+        .setGroupId(groupId.bytes())
+        .addAllEntries(entries)
+        .setPosition(prefix.getPosition())
+        .setRunningHash(prefix.getRunningHash());
+  }
+
   /** The reports of one host can arrive in another order than their appends were sent. */
-  private void recordReport(MachineId host, SentPrefix sent, AppendState state, boolean stored) {
+  private void recordReport(Target target, SentPrefix sent, AppendResult result) {
     pendingCount--;
-    if (stored) {
-      storedPrefixes.merge(
-          host,
-          sent,
-          (known, added) -> known.appendNumber() > added.appendNumber() ? known : added);
+    if (result.stored()) {
+      if (target.stored == null || target.stored.appendNumber() < sent.appendNumber()) {
+        target.stored = sent;
+      }
+      if (target.failedNumber < sent.appendNumber()) {
+        target.failedNumber = 0;
+      }
+    } else if (result.tips().isEmpty() || sent.appendNumber() == target.retryNumber) {
+      recordFailure(target, sent.appendNumber());
     } else {
-      // Only the copy that a majority does not need can wait for the repair.
-      failed = failed || --state.hostCount == 0 || !listener.get().tryDeferAppend(host, groupId);
-      storedPrefixes.remove(host);
+      target.stored = null;
+      // A retry covers all appends before it.
+      if (sent.appendNumber() > target.retryNumber) {
+        target.tips = result.tips();
+        retryDue = true;
+      }
     }
     onReport.run();
+  }
+
+  /** Only the copy that a majority does not need can wait for the repair. */
+  private void recordFailure(Target target, long appendNumber) {
+    target.stored = null;
+    target.failedNumber = Math.max(target.failedNumber, appendNumber);
+    failed =
+        failed
+            || latestTargets.stream().allMatch(each -> each.failedNumber > 0)
+            || !listener.get().tryDeferAppend(target.host.id(), groupId);
   }
 }

@@ -77,6 +77,17 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
     return record.getMaxLogBytes() - log.getCommitBytes() - log.getControlBytes();
   }
 
+  /** Returns null if an entry is malformed. */
+  @Nullable List<Entry> parseEntries(List<ByteString> serializedEntries) {
+    List<Entry> entries = new ArrayList<>(serializedEntries.size());
+    try {
+      serializedEntries.forEach(bytes -> entries.add(Entry.parse(groupId, bytes)));
+      return entries;
+    } catch (RefusedInputException e) {
+      return null;
+    }
+  }
+
   /**
    * Returns the authenticated entries, or null unless each is in the log or is an ordinary commit:
    * unsplit, by a present writer, within the quota, and directly after the only tip of its chain.
@@ -84,23 +95,17 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
    * decides all other cases, and reports invalid input.
    */
   @Nullable Additions validateEntries(
-      List<ByteString> serializedEntries,
-      boolean fromHost,
-      @Nullable MachineId admitter,
-      Scheduler scheduler) {
+      List<Entry> entries, boolean fromHost, @Nullable MachineId admitter, Scheduler scheduler) {
     Ancestry ancestry = log.getAncestry();
-    List<Entry> entries = new ArrayList<>(serializedEntries.size());
     Map<ChainId, List<EntryId>> tips = new HashMap<>();
     HeadRecord newRecord = record;
     long remainingBytes = getRemainingQuotaBytes();
     try {
-      for (ByteString bytes : serializedEntries) {
-        Entry entry = Entry.parse(groupId, bytes);
-        entries.add(entry);
+      for (Entry entry : entries) {
         if (!ancestry.containsEntry(entry.getId())) {
           ChainId chain = entry.getId().chain();
           List<EntryId> parents = tips.computeIfAbsent(chain, ancestry::getTips);
-          remainingBytes -= bytes.size();
+          remainingBytes -= entry.toByteString().size();
           OrdinaryAdmissions.NewMember admitted =
               entry.isControl() && entry.getAuthor().equals(admitter)
                   ? OrdinaryAdmissions.findNewMember(groupId, entry.getPayload(), newRecord)

@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
@@ -24,6 +25,9 @@ final class HeadLogSender {
 
   /** What the device has named or sent after {@link #sentPrefix}. */
   private @Nullable Coverage coverage;
+
+  /** The part of {@link #coverage} that the device has yet to verify. */
+  private List<EntryId> assumedIds = List.of();
 
   HeadLogSender(LogPosition sentPrefix) {
     this.sentPrefix = sentPrefix;
@@ -63,18 +67,33 @@ final class HeadLogSender {
     return coverage.addEntry(id);
   }
 
-  /** An unknown tip must continue a chain that the device's cursor covers, or it may be a fork. */
-  boolean tryApplyTips(LogSummary summary, EntryLog log) {
+  /**
+   * An unknown tip must follow all of its chain in {@code log}, or it is a fork. As in the engine,
+   * the device is then assumed to hold that chain, and asks for a restart if it does not.
+   */
+  boolean tryApplyTips(LogSummary summary, EntryLog log, MachineId self) {
     List<EntryId> tips = findIds(summary.getTipsList());
+    if (tips == null) {
+      return false;
+    }
     Ancestry ancestry = log.getAncestry();
-    return tips != null
-        && tips.stream()
-            .allMatch(
-                tip ->
-                    recordHeldEntry(tip, log)
-                        || (ancestry.getLastPosition(tip.chain()) <= sentPrefix.getPosition()
-                            && ancestry.getTips(tip.chain()).stream()
-                                .allMatch(own -> own.sequence() < tip.sequence())));
+    tips.removeIf(tip -> recordHeldEntry(tip, log));
+    assumedIds = new ArrayList<>(0);
+    for (EntryId tip : tips) {
+      List<EntryId> ownTips = ancestry.getTips(tip.chain());
+      if (ownTips.stream().anyMatch(own -> own.sequence() >= tip.sequence())) {
+        return false;
+      }
+      if (ancestry.getLastPosition(tip.chain()) > sentPrefix.getPosition()) {
+        if (ownTips.size() != 1 || tip.chain().author().equals(self)) {
+          return false;
+        }
+
+        assumedIds.add(ownTips.get(0));
+        recordHeldEntry(ownTips.get(0), log);
+      }
+    }
+    return true;
   }
 
   /**
@@ -84,7 +103,7 @@ final class HeadLogSender {
   @Nullable List<Batch.Builder> readBatches(GroupHead head, int maxBytes) {
     EntryLog log = head.log();
     List<Batch.Builder> batches = new ArrayList<>(1);
-    Batch.Builder batch = Batch.newBuilder();
+    Batch.Builder batch = Batch.newBuilder().addAllAssumed(EntryId.toMessages(assumedIds));
     int batchBytes = 0;
     long position =
         coverage == null
@@ -115,6 +134,7 @@ final class HeadLogSender {
   void markSent(EntryLog log) {
     sentPrefix = log.getPrefix();
     coverage = null;
+    assumedIds = List.of();
   }
 
   /** Forgets what refers to the loaded log, which a passive session must not keep in memory. */

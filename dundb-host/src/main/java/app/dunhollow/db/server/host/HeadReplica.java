@@ -15,7 +15,10 @@ import app.dunhollow.db.replication.engine.GroupHandover;
 import app.dunhollow.db.replication.engine.HeadBuilder;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.join.FanOutPacer;
+import app.dunhollow.db.replication.log.AppendResult;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.FrontierClaim;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.CursorRecord;
 import app.dunhollow.db.replication.proto.Route;
@@ -59,7 +62,7 @@ final class HeadReplica {
   private final List<HeadSession> sessions = new CopyOnWriteArrayList<>();
 
   /** Each waits for the next commit. */
-  private final List<Consumer<Boolean>> reportCallbacks = new ArrayList<>(0);
+  private final List<Consumer<AppendResult>> reportCallbacks = new ArrayList<>(0);
 
   /** Both are null while the group is idle, so that it then keeps only its sessions. */
   private @Nullable RecordStore store;
@@ -135,7 +138,18 @@ final class HeadReplica {
 
   /** Returns whether the group's other hosts let this one serve devices without sessions. */
   boolean isFleetInSync() {
-    List<Endpoint> otherHosts = policy.omitUnreachableHost(listOtherHosts());
+    return isInSyncWith(policy.omitUnreachableHost(listOtherHosts()));
+  }
+
+  /** A host that is cut off would otherwise load the engines of all of its connected groups. */
+  private boolean canServeReads() {
+    return isFleetInSync()
+        || (policy.hasManyGroups()
+            && listOtherHosts().stream().allMatch(host -> policy.isUnreachable(host.id()))
+            && isInSyncWith(List.of()));
+  }
+
+  private boolean isInSyncWith(List<Endpoint> otherHosts) {
     return forwarder.canReachHosts(otherHosts)
         && policy.isSynchronized(groupId, otherHosts)
         && policy.findClockOffsetMillis() != null;
@@ -153,7 +167,7 @@ final class HeadReplica {
         sessions.forEach(this::closeSession);
       }
     }
-    return sessions.isEmpty() || (hasPresentOwners() && isFleetInSync());
+    return sessions.isEmpty() || (hasPresentOwners() && canServeReads());
   }
 
   boolean tryAccept(GroupStream stream, OpeningMessage opening, HeadObserver observer) {
@@ -164,7 +178,7 @@ final class HeadReplica {
             ? HeadMessages.isOrdinaryJoin(message)
             : HeadMessages.isOrdinaryOpening(message))
         || !canContinue()
-        || !isFleetInSync()
+        || !(message.hasJoinRequest() ? isFleetInSync() : canServeReads())
         || !hasCaughtUp()) {
       return false;
     }
@@ -246,25 +260,32 @@ final class HeadReplica {
     }
   }
 
-  /** Returns false without calling {@code callback}, which gets whether the prefix is on disk. */
-  boolean tryAppendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
+  /** Returns false without calling {@code callback}. */
+  boolean tryAppendFromHost(MachineId host, Append append, Consumer<AppendResult> callback) {
     GroupHead loaded = canContinue() ? loadHead() : null;
-    if (loaded == null || !policy.getHostList().selectHostIds(groupId).contains(host)) {
+    if (loaded == null && groupStore.get(HostStorage.DIGEST_KEY) == null) {
+      // The engine would load only to find that it lacks the founding record.
+      callback.accept(AppendResult.REFUSED);
+      return true;
+    }
+    List<MachineId> owners = policy.getHostList().selectHostIds(groupId);
+    List<Entry> entries = loaded == null ? null : loaded.parseEntries(append.getEntriesList());
+    if (loaded == null || entries == null || !owners.contains(host)) {
       return false;
     }
     try {
+      FrontierClaim claim = LogTails.decodeClaim(append);
+      if (!claim.isHeldAfter(loaded.log().getAncestry(), entries, owners)) {
+        callback.accept(claim.describeMismatch(loaded.log().getAncestry()));
+        return true;
+      }
       GroupHead.Additions additions =
           loaded.validateEntries(
-              append.getEntriesList(),
+              entries,
               /* fromHost= */ true,
               /* admitter= */ host,
               machine.environment().scheduler());
-      if (additions == null
-          || !loaded
-              .log()
-              .getAncestry()
-              .computeFrontierHash(additions.entries())
-              .equals(append.getFrontierHash())) {
+      if (additions == null) {
         return false;
       }
       updateHead(loaded.appendEntries(additions, getStore()));
@@ -319,7 +340,7 @@ final class HeadReplica {
 
   /** Acts on the durable log, and returns false if the engine must take over. */
   boolean finishPass(HeadObserver observer) {
-    completeReports(true);
+    completeReports(AppendResult.STORED);
     boolean served = canContinue();
     if (head != null) {
       observer.onPass(groupId, head.record());
@@ -406,7 +427,7 @@ final class HeadReplica {
 
   /** Discards all changes, and closes the sessions. */
   void abort() {
-    completeReports(false);
+    completeReports(AppendResult.REFUSED);
     sessions.forEach(this::closeSession);
     unloadHead();
     forwardingDue = false;
@@ -422,6 +443,7 @@ final class HeadReplica {
       forwardingDue = false;
       forwardingMillis = Long.MAX_VALUE;
     }
+    forwarder.sendRetries(log);
     if (forwardingMillis == Long.MAX_VALUE) {
       passedLogEnd = log.getEnd();
     }
@@ -472,9 +494,9 @@ final class HeadReplica {
     return route;
   }
 
-  private void completeReports(boolean stored) {
+  private void completeReports(AppendResult result) {
     while (!reportCallbacks.isEmpty()) {
-      reportCallbacks.remove(0).accept(stored);
+      reportCallbacks.remove(0).accept(result);
     }
   }
 

@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.channel.ClockReport;
 import app.dunhollow.db.replication.channel.ExchangeReplies;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.progress.DeviceSightings;
@@ -64,6 +65,9 @@ final class HeadSession {
 
   /** Null once it is answered. */
   private @Nullable SyncMessage opening;
+
+  /** The active device's frontier hash that differed, until it has sent its tips; else null. */
+  private @Nullable LogSummary differentHash;
 
   /** Null unless a join has been accepted, and not yet answered. */
   private @Nullable HeadJoin join;
@@ -208,7 +212,9 @@ final class HeadSession {
 
   /** Returns whether {@code message} is for {@link #tryActivate}. */
   boolean isActivatedBy(SyncMessage message) {
-    return opening == null && !route.getActive() && message.getState().getRoute().getActive();
+    return opening == null
+        && message.getState().getRoute().getActive()
+        && (!route.getActive() || (differentHash != null && message.getState().hasSummary()));
   }
 
   /**
@@ -224,7 +230,7 @@ final class HeadSession {
   }
 
   boolean tryHandle(SyncMessage message, @Nullable GroupHead head) {
-    if (opening != null || join != null) {
+    if (opening != null || join != null || (differentHash != null && message.hasBatch())) {
       return false;
     }
     if (HeadMessages.isRouteChange(message)) {
@@ -278,6 +284,9 @@ final class HeadSession {
     if (request != null) {
       return head != null && tryAnswer(request, head, policy, observer);
     }
+    if (differentHash != null) {
+      return true;
+    }
     List<Batch.Builder> batches = List.of(Batch.newBuilder());
     if (head != null && route.getActive()) {
       batches = readBatches(sender, head, MAX_BACKLOG_BYTES);
@@ -299,7 +308,7 @@ final class HeadSession {
     long peerLag =
         lastBatch == null ? 0 : lastBatch.getPosition().getPosition() - confirmedPosition;
     long ownLag = sender.getSentPrefix().getPosition() - announcedPosition;
-    if (opening == null && Math.max(peerLag, ownLag) >= MAX_POSITION_LAG) {
+    if (opening == null && differentHash == null && Math.max(peerLag, ownLag) >= MAX_POSITION_LAG) {
       sendBatches(List.of(Batch.newBuilder()));
     }
   }
@@ -334,8 +343,9 @@ final class HeadSession {
     SyncMessage message =
         SessionHandover.createOpening(
             route, sender.getSentPrefix(), confirmedPosition, features, exchanges.getPeerNumber());
+    SessionState.Builder state = message.getState().toBuilder().setPullsBacklog(peerPulls);
     return message.toBuilder()
-        .setState(message.getState().toBuilder().setPullsBacklog(peerPulls))
+        .setState(differentHash == null ? state : state.setSummary(differentHash))
         .build();
   }
 
@@ -359,10 +369,11 @@ final class HeadSession {
 
   private boolean tryAppend(Batch batch, GroupHead head) {
     List<EntryId> assumedIds = HeadLogSender.findIds(batch.getAssumedList());
+    List<Entry> entries = head.parseEntries(batch.getEntriesList());
     GroupHead.Additions additions =
-        assumedIds != null && head.log().getAncestry().containsAll(assumedIds)
+        entries != null && assumedIds != null && head.log().getAncestry().containsAll(assumedIds)
             ? head.validateEntries(
-                batch.getEntriesList(),
+                entries,
                 /* fromHost= */ false,
                 /* admitter= */ null,
                 machine.environment().scheduler())
@@ -408,7 +419,12 @@ final class HeadSession {
     LogSummary summary = requested.getSummary();
     HeadLogSender newSender = HeadLogSender.forSummary(summary, head.log());
     boolean active = requested.getRoute().getActive();
-    if (newSender == null || (active && !newSender.tryApplyTips(summary, head.log()))) {
+    if (newSender == null && summary.hasFrontierHash() && opening != null) {
+      requestTips(request, head, policy, observer);
+      return true;
+    }
+    if (newSender == null
+        || (active && !newSender.tryApplyTips(summary, head.log(), machine.identity().getId()))) {
       return false;
     }
     int maxBytes = requested.getPullsBacklog() ? MAX_UNREQUESTED_BYTES : MAX_BACKLOG_BYTES;
@@ -420,15 +436,36 @@ final class HeadSession {
     SessionState state = describeLog(summary, head, policy);
     observer.onAnswer(head.groupId(), getPeer(), previousCursor, request, state, batches);
     sender = newSender;
-    opening = null;
+    if (differentHash == null) {
+      sendAnswer(state);
+    }
+    differentHash = null;
     recordState(requested);
-    stream.getStream().markAuthorized();
-    sendMessage(SyncMessage.newBuilder().setState(state).setFeatures(machine.features().bits()));
     if (active) {
       sender.markSent(head.log());
       sendBatches(batches);
     }
     return true;
+  }
+
+  /** Answers an opening message whose frontier hash is not this log's. */
+  private void requestTips(
+      SyncMessage request, GroupHead head, HostPolicy policy, HeadObserver observer) {
+    SessionState.Builder state = createLimitedState(head, policy).setHashMismatch(true);
+    if (route.getActive()) {
+      differentHash = request.getState().getSummary();
+      boolean complete =
+          !cursor.hasReceived() || LogSummaries.isFrontierSmall(head.log().getAncestry());
+      state.setSummary(describeTips(head, complete));
+    }
+    observer.onAnswer(head.groupId(), getPeer(), cursor, request, state.build(), List.of());
+    sendAnswer(state.build());
+  }
+
+  private void sendAnswer(SessionState state) {
+    opening = null;
+    stream.getStream().markAuthorized();
+    sendMessage(SyncMessage.newBuilder().setState(state).setFeatures(machine.features().bits()));
   }
 
   private @Nullable List<Batch.Builder> readBatches(
@@ -446,6 +483,7 @@ final class HeadSession {
     peerPulls = state.getPullsBacklog();
     if (!route.getActive()) {
       sender.discardCoverage();
+      differentHash = null;
     }
   }
 
@@ -464,17 +502,22 @@ final class HeadSession {
     }
     boolean complete =
         !equal && (!cursor.hasReceived() || LogSummaries.needsCompleteAnswer(summary, log));
-    SessionState.Builder state =
-        createState(policy)
-            .setSummary(
-                LogSummaries.describeTips(log, cursor, complete)
-                    .setSnapshotWeight(head.record().getSnapshotWeight()));
+    return createLimitedState(head, policy).setSummary(describeTips(head, complete)).build();
+  }
+
+  private LogSummary.Builder describeTips(GroupHead head, boolean complete) {
+    return LogSummaries.describeTips(head.log(), cursor, complete)
+        .setSnapshotWeight(head.record().getSnapshotWeight());
+  }
+
+  private SessionState.Builder createLimitedState(GroupHead head, HostPolicy policy) {
+    SessionState.Builder state = createState(policy);
 
     Long remainingBytes = HostQuota.findAnnouncedBytes(head.getRemainingQuotaBytes());
     if (remainingBytes != null) {
       state.setRemainingQuotaBytes(remainingBytes);
     }
-    return state.build();
+    return state;
   }
 
   /** A device may get its first state long after its join, so each one has the fleet's time. */

@@ -30,7 +30,7 @@ public final class HostService implements MeterBinder {
 
   private final HostedGroups groups;
 
-  private final StartupGate startupGate;
+  private final CatchUpGate catchUpGate;
   private final AdmissionController admission;
   private final DeviceRequests requests;
   private final FleetPeers peers;
@@ -68,6 +68,7 @@ public final class HostService implements MeterBinder {
     MachineId self = machine.identity().getId();
 
     policy = new FleetPolicy(hostList, machine.environment(), machine.features());
+    policy.setStorage(storage);
     policy.startPauseDetection();
     scheduler = machine.environment().scheduler();
     receivesAppends = machine.features().contains(Feature.REPLICATION_STREAM);
@@ -84,7 +85,7 @@ public final class HostService implements MeterBinder {
     requests =
         new DeviceRequests(
             machine.environment().clock(), admission, groups, policy::isAwaitingRepair);
-    startupGate = new StartupGate(machine, policy, storage, requests::acceptGroupStream);
+
     peers = new FleetPeers(machine, policy, executor, saveHostList);
     maintenance =
         new Maintenance(
@@ -98,6 +99,7 @@ public final class HostService implements MeterBinder {
                 peers,
                 executor,
                 requests::isUnderLoad));
+    catchUpGate = new CatchUpGate(maintenance, requests::acceptGroupStream);
     callServer = new FleetCallServer(maintenance);
     servesWatches = machine.features().contains(Feature.GROUP_WATCH);
     watchServer =
@@ -109,7 +111,7 @@ public final class HostService implements MeterBinder {
                         && policy.getOrders().findRefusal(groupId) == null
                     ? storage.findDigest(groupId)
                     : null,
-            startupGate::awaitsComparison);
+            catchUpGate::awaitsComparison);
     policy.setWatchServer(watchServer);
     push = new PushService(machine, policy, new HostedSubscriptions(storage, groups));
     policy.setEntryListener(push::recordEntries);
@@ -187,7 +189,7 @@ public final class HostService implements MeterBinder {
 
       releases.countStream(openingMessage);
       push.recordStream(stream.getPeer());
-      return startupGate.acceptStream(stream, openingMessage);
+      return catchUpGate.acceptStream(stream, openingMessage);
     }
     if (fromHost && receivesAppends && openingMessage.equals(ReplicationSender.OPENING_MESSAGE)) {
       return new ReplicationReceiver(stream, groups, scheduler);

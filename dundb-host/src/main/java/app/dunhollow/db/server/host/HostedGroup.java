@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.GroupHandover;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.QuotaUsage;
@@ -151,7 +152,7 @@ final class HostedGroup implements ReplicaListener {
   }
 
   /** See {@link HostedGroups#appendFromHost}. Returns false if the group is closed. Any thread. */
-  boolean tryAppendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
+  boolean tryAppendFromHost(MachineId host, Append append, Consumer<AppendResult> callback) {
     return tryExecute(
         () -> {
           forwarder.recordReceivedAppend();
@@ -160,7 +161,7 @@ final class HostedGroup implements ReplicaListener {
               () -> {
                 var unused =
                     replica
-                        .appendFromHost(host, append.getEntriesList(), append.getFrontierHash())
+                        .appendFromHost(host, append.getEntriesList(), LogTails.decodeClaim(append))
                         .thenAccept(callback);
               });
         });

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.server.proto.Append;
@@ -122,27 +123,19 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     return usage;
   }
 
-  /** Passes to {@code callback}, on any thread, whether the prefix of {@code append} is on disk. */
-  void appendFromHost(MachineId host, Append append, Consumer<Boolean> callback) {
+  /** Calls {@code callback} once, on any thread. */
+  void appendFromHost(MachineId host, Append append, Consumer<AppendResult> callback) {
     GroupId groupId = new GroupId(append.getGroupId());
-    if ((policy.isAwaitingRepair(groupId) && !groups.containsKey(groupId))
-        || policy.getOrders().isDeleted(groupId)) {
-      // The engine would load only to find the same gap.
-      callback.accept(false);
-    } else {
-      appendRepair(host, append, callback);
+    if (policy.getOrders().isDeleted(groupId)) {
+      callback.accept(AppendResult.REFUSED);
+      return;
     }
-  }
-
-  /** Like {@link #appendFromHost}, also for a group that awaits its repair. */
-  void appendRepair(MachineId host, Append append, Consumer<Boolean> callback) {
-    GroupId groupId = new GroupId(append.getGroupId());
     for (int lookupCount = 0; lookupCount < MAX_LOOKUP_COUNT; lookupCount++) {
       if (getGroupForPeer(groupId).tryAppendFromHost(host, append, callback)) {
         return;
       }
     }
-    callback.accept(false);
+    callback.accept(AppendResult.REFUSED);
   }
 
   /**

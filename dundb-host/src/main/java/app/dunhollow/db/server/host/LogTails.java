@@ -1,65 +1,94 @@
 package app.dunhollow.db.server.host;
 
 import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.core.storage.GroupStore;
-import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.log.Ancestry;
+import app.dunhollow.db.replication.log.Coverage;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.FrontierClaim;
 import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.proto.EntryReference;
 import app.dunhollow.db.replication.store.CorruptRecordException;
-import app.dunhollow.db.replication.store.RecordStore;
+import app.dunhollow.db.server.proto.Append;
 import app.dunhollow.db.server.proto.LogTail;
 import com.google.protobuf.ByteString;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the last entries of a stored log by which it exceeds another copy, of which only the digest
- * is known. That digest is the XOR of the tips, so each entry's part of it can be undone. The
- * group's replica may be committing meanwhile.
+ * Compares a group's log with another owner's copy, of which only the tips or the digest are known.
  */
 final class LogTails {
-  static final int MAX_ENTRY_COUNT = 64;
-
-  private static final int MAX_BYTES = 64 * 1024;
+  /** More belongs in a session, whose flow control does not delay the other groups. */
+  static final int MAX_BYTES = 64 * 1024;
 
   private LogTails() {}
 
   /**
-   * Returns the entries that the copy with {@code otherDigest} lacks, and the frontier after them.
-   * Returns null unless that copy equals this log without its last entries, at most {@code
-   * maxEntryCount}.
+   * Returns the entries that the copy with {@code otherTips} lacks, and the tips of {@code log}.
+   * Returns null if those entries need a session.
    */
-  static @Nullable LogTail findTail(
-      GroupId groupId, GroupStore store, ByteString otherDigest, int maxEntryCount) {
+  static @Nullable LogTail findTail(EntryLog log, List<EntryId> otherTips) {
+    Ancestry ancestry = log.getAncestry();
+    Coverage coverage = new Coverage(ancestry);
     try {
-      EntryLog log = new EntryLog(new RecordStore(store));
-      byte[] digest = log.getAncestry().computeFrontierDigest().toByteArray();
-      Deque<ByteString> entries = new ArrayDeque<>();
-      long byteCount = 0;
-      while (!otherDigest.startsWith(ByteString.copyFrom(digest))) {
-        EntryItem item = log.findIntactEntry(log.getEnd() - entries.size());
-        if (item == null
-            || item.isStaged()
-            || item.getPartBytes() > 0
-            || entries.size() == maxEntryCount
-            || byteCount > MAX_BYTES) {
-          return null;
+      for (EntryId tip : otherTips) {
+        if (!coverage.addEntry(tip)) {
+          // That copy is ahead on this chain. If it has forked instead, it will miss a tip.
+          ancestry.getTips(tip.chain()).forEach(coverage::addEntry);
         }
-        toggleTip(digest, item.getHash());
-        item.parseEntry(groupId).getParents().forEach(parent -> toggleTip(digest, parent.hash()));
-        entries.addFirst(item.getEntry());
-        byteCount += item.getEntry().size();
       }
-      return LogTail.newBuilder()
-          .addAllEntries(entries)
-          .setFrontierHash(log.getAncestry().computeFrontierHash(List.of()))
-          .build();
-    } catch (CorruptRecordException | RefusedInputException | StorageException e) {
+      List<ByteString> entries =
+          log.readPlainEntries(
+              coverage.extendPrefix(0, log.getEnd()), MAX_BYTES, coverage::containsItem);
+      return entries == null
+          ? null
+          : LogTail.newBuilder()
+              .addAllEntries(entries)
+              .addAllTips(encodeTips(ancestry.getTipsAfter(0)))
+              .build();
+    } catch (CorruptRecordException e) {
       return null;
     }
+  }
+
+  /**
+   * Returns whether {@code log} had {@code otherDigest} before at most {@code maxEntryCount} of its
+   * last entries. That digest is the XOR of the tips, so each entry's part of it can be undone.
+   */
+  static boolean hadDigest(
+      GroupId groupId, EntryLog log, ByteString otherDigest, int maxEntryCount) {
+    byte[] digest = log.getAncestry().computeFrontierDigest().toByteArray();
+    for (int count = 0; !otherDigest.startsWith(ByteString.copyFrom(digest)); count++) {
+      EntryItem item = count == maxEntryCount ? null : log.findIntactEntry(log.getEnd() - count);
+      if (item == null || item.isStaged()) {
+        return false;
+      }
+      toggleTip(digest, item.getHash());
+      item.parseEntry(groupId).getParents().forEach(parent -> toggleTip(digest, parent.hash()));
+    }
+    return true;
+  }
+
+  static List<ByteString> encodeTips(List<EntryId> tips) {
+    return tips.stream().map(tip -> tip.toMessage().toByteString()).toList();
+  }
+
+  /** Returns no tip if one is malformed. */
+  static List<EntryId> decodeTips(List<ByteString> tips) {
+    try {
+      return tips.stream()
+          .map(tip -> RefusedInputException.parseInput(EntryReference.parser(), tip))
+          .map(EntryId::fromMessage)
+          .toList();
+    } catch (RefusedInputException e) {
+      return List.of();
+    }
+  }
+
+  static FrontierClaim decodeClaim(Append append) {
+    return new FrontierClaim(append.getFrontierHash(), decodeTips(append.getTipsList()));
   }
 
   private static void toggleTip(byte[] digest, ByteString hash) {

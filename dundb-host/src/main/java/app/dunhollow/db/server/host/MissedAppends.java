@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * the rate that the load allows. See journal/host-failover.md. Thread-safe.
  */
 final class MissedAppends {
-  /** Also the size of a burst. */
+  /** Also the size of a burst. A host with many groups has no budget. */
   static final int SESSIONS_PER_SECOND = 20;
 
   private static final long SEND_DELAY_MILLIS = 250;
@@ -44,7 +44,7 @@ final class MissedAppends {
 
   /** Returns false if the caller should sync the group in sessions. */
   synchronized boolean tryDefer(MachineId owner, GroupId groupId) {
-    if (sessionRate.tryAcquire()) {
+    if (!context.storage().hasManyGroups() && sessionRate.tryAcquire()) {
       return false;
     }
     if (!groupsByOwner.containsKey(owner)) {

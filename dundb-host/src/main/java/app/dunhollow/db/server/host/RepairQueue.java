@@ -80,6 +80,9 @@ final class RepairQueue {
   /** The tasks whose copy was empty or was not stored. */
   private final Set<Task> sessionOnlyTasks = new HashSet<>();
 
+  /** The groups for which a device has waited, until their last task ends. */
+  private final Set<GroupId> urgentGroups = new HashSet<>();
+
   private int handoverCount;
   private int sessionCount;
   private double sessionLimit = MIN_SESSION_LIMIT;
@@ -122,6 +125,28 @@ final class RepairQueue {
   void addHandover(GroupId groupId) {
     addTask(new Task(groupId, null), ByteString.EMPTY);
     startTasks();
+  }
+
+  /**
+   * Makes the fetches of {@code groupId} the next ones. The caller then calls {@link #startTasks}.
+   */
+  void prioritizeGroup(GroupId groupId) {
+    if (context.policy().isAwaitingRepair(groupId) && urgentGroups.add(groupId)) {
+      // A task's earlier position in its queue is skipped once the task is gone.
+      listFetches(groupId).forEach(this::queueTask);
+    }
+  }
+
+  /** Returns whether a batch has failed to repair {@code groupId}, or cannot. */
+  boolean needsSession(GroupId groupId) {
+    return listFetches(groupId).stream().anyMatch(this::isSessionOnly);
+  }
+
+  private List<Task> listFetches(GroupId groupId) {
+    return context.policy().getHostList().selectHostIds(groupId).stream()
+        .map(owner -> new Task(groupId, owner))
+        .filter(sourceDigests::containsKey)
+        .toList();
   }
 
   int getHandoverCount() {
@@ -180,25 +205,31 @@ final class RepairQueue {
   }
 
   private void queueTask(Task task) {
-    if (task.source() != null && !sessionOnlyTasks.contains(task) && findDigest(task) == null) {
-      copyTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()).add(task);
-    } else if (task.source() != null
-        && !sessionOnlyTasks.contains(task)
-        && !ByteString.EMPTY.equals(sourceDigests.get(task))
-        && tailFetcher.canFetchFrom(task.source())) {
-      addByPriority(tailTasks.computeIfAbsent(task.source(), source -> new ArrayDeque<>()), task);
-    } else {
-      addByPriority(sessionTasks, task);
-    }
-  }
-
-  private void addByPriority(Deque<Task> queue, Task task) {
-    if (context.groups().getLoadedGroupIds().contains(task.groupId())) {
+    Deque<Task> queue = selectQueue(task);
+    if (urgentGroups.contains(task.groupId())
+        || context.groups().getLoadedGroupIds().contains(task.groupId())) {
       // Devices may be waiting for its entries.
       queue.addFirst(task);
     } else {
       queue.addLast(task);
     }
+  }
+
+  /** The caller must add a task to the result. */
+  private Deque<Task> selectQueue(Task task) {
+    MachineId source = task.source();
+    if (source != null && !sessionOnlyTasks.contains(task) && findDigest(task) == null) {
+      return copyTasks.computeIfAbsent(source, unused -> new ArrayDeque<>());
+    }
+    return source == null || isSessionOnly(task)
+        ? sessionTasks
+        : tailTasks.computeIfAbsent(source, unused -> new ArrayDeque<>());
+  }
+
+  private boolean isSessionOnly(Task task) {
+    return sessionOnlyTasks.contains(task)
+        || ByteString.EMPTY.equals(sourceDigests.get(task))
+        || !tailFetcher.canFetchFrom(requireNonNull(task.source()));
   }
 
   void startTasks() {
@@ -473,6 +504,9 @@ final class RepairQueue {
     } else if (sourceDigests.remove(task) != null) {
       context.policy().removeRepairTask(task.groupId());
       handoverCount -= task.source() == null ? 1 : 0;
+      if (!context.policy().isAwaitingRepair(task.groupId())) {
+        urgentGroups.remove(task.groupId());
+      }
     }
   }
 }

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.server.proto.Append;
 import app.dunhollow.db.server.proto.AppendBatch;
 import app.dunhollow.db.server.proto.AppendReport;
@@ -38,8 +39,8 @@ final class ReplicationReceiver implements StreamListener {
       groups.appendFromHost(
           stream.getPeer(),
           append,
-          stored -> {
-            addReport(append, stored);
+          result -> {
+            addReport(append, result);
             // So the stream's flow control limits the appends that wait for a slow disk.
             if (remainingCount.decrementAndGet() == 0) {
               stream.releaseBytes(message.size());
@@ -63,15 +64,15 @@ final class ReplicationReceiver implements StreamListener {
     }
   }
 
-  private synchronized void addReport(Append append, boolean stored) {
+  private synchronized void addReport(Append append, AppendResult result) {
     if (batch.getReportsCount() == 0) {
       scheduler.executeAfterTask(this::sendBatch);
     }
     AppendReport.Builder report = AppendReport.newBuilder().setNumber(append.getNumber());
-    if (stored) {
+    if (result.stored()) {
       report.setPosition(append.getPosition()).setRunningHash(append.getRunningHash());
     }
-    batch.addReports(report);
+    batch.addReports(report.addAllTips(LogTails.encodeTips(result.tips())));
   }
 
   private synchronized void sendBatch() {

@@ -8,6 +8,7 @@ import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.server.proto.Append;
 import app.dunhollow.db.server.proto.AppendBatch;
 import app.dunhollow.db.server.proto.AppendReport;
@@ -39,6 +40,9 @@ final class ReplicationSender implements MeterBinder {
   /** Covers a round trip at 900 ms, and equals the time after which a group counts as blocked. */
   static final long REPORT_TIMEOUT_MILLIS = 2_000;
 
+  /** The sessions of all groups would only add to the load that has made the reports late. */
+  static final long LARGE_HOST_REPORT_TIMEOUT_MILLIS = 8_000;
+
   /** Most third copies then share a packet with the second copy of another group. */
   static final long SPARE_DELAY_MILLIS = 50;
 
@@ -47,13 +51,14 @@ final class ReplicationSender implements MeterBinder {
   /** Limits the memory that one slow host takes here and there. */
   private static final int MAX_PENDING_BYTES = 8 << 20;
 
-  private record PendingAppend(Append append, long sentMillis, Consumer<Boolean> callback) {}
+  private record PendingAppend(Append append, long sentMillis, Consumer<AppendResult> callback) {}
 
   private final Machine machine;
   private final FleetPolicy policy;
   private final Map<MachineId, Link> links = new ConcurrentHashMap<>();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final LongAdder storedCount = new LongAdder();
+  private final LongAdder retriedCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
 
   ReplicationSender(Machine machine, FleetPolicy policy) {
@@ -80,13 +85,12 @@ final class ReplicationSender implements MeterBinder {
   }
 
   /**
-   * Calls {@code callback} once, on any thread, with whether {@code host} has stored the prefix. A
-   * {@code spare} append waits for the next batch to that host, at most {@link
-   * #SPARE_DELAY_MILLIS}.
+   * Calls {@code callback} once, on any thread, with the answer of {@code host}. A {@code spare}
+   * append waits for the next batch to that host, at most {@link #SPARE_DELAY_MILLIS}.
    */
-  void sendAppend(Endpoint host, Append append, boolean spare, Consumer<Boolean> callback) {
+  void sendAppend(Endpoint host, Append append, boolean spare, Consumer<AppendResult> callback) {
     if (!links.computeIfAbsent(host.id(), id -> new Link(host)).tryAdd(append, spare, callback)) {
-      completeAppend(callback, false);
+      completeAppend(callback, AppendResult.REFUSED);
     } else if (spare && !flushScheduled.getAndSet(true)) {
       machine.environment().scheduler().schedule(SPARE_DELAY_MILLIS, this::flushLinks);
     }
@@ -104,18 +108,20 @@ final class ReplicationSender implements MeterBinder {
 
   @Override
   public void bindTo(MeterRegistry registry) {
-    for (boolean stored : List.of(true, false)) {
-      FunctionCounter.builder(
-              "dundb.replication.appends", stored ? storedCount : failedCount, LongAdder::sum)
-          .tag("result", stored ? "stored" : "session")
-          .description("Appends sent to other hosts that were stored, or needed a session")
-          .register(registry);
-    }
+    Map.of("stored", storedCount, "retried", retriedCount, "session", failedCount)
+        .forEach(
+            (result, count) ->
+                FunctionCounter.builder("dundb.replication.appends", count, LongAdder::sum)
+                    .tag("result", result)
+                    .description(
+                        "Appends to other hosts that were stored, or needed a retry or a repair")
+                    .register(registry));
   }
 
-  private void completeAppend(Consumer<Boolean> callback, boolean stored) {
-    (stored ? storedCount : failedCount).increment();
-    callback.accept(stored);
+  private void completeAppend(Consumer<AppendResult> callback, AppendResult result) {
+    (result.stored() ? storedCount : result.tips().isEmpty() ? failedCount : retriedCount)
+        .increment();
+    callback.accept(result);
   }
 
   private long getNowMillis() {
@@ -132,7 +138,7 @@ final class ReplicationSender implements MeterBinder {
     private AppendBatch.Builder batch = AppendBatch.newBuilder();
 
     /** One for each append of {@link #batch}. */
-    private final List<Consumer<Boolean>> batchCallbacks = new ArrayList<>();
+    private final List<Consumer<AppendResult>> batchCallbacks = new ArrayList<>();
 
     /** From the sending of the latest reported append to its report. */
     private long reportDelayMillis;
@@ -148,7 +154,7 @@ final class ReplicationSender implements MeterBinder {
       this.host = host;
     }
 
-    synchronized boolean tryAdd(Append unnumbered, boolean spare, Consumer<Boolean> callback) {
+    synchronized boolean tryAdd(Append unnumbered, boolean spare, Consumer<AppendResult> callback) {
       // Late appends stay in the stream's queue, which must not grow while the host lags.
       boolean lagging =
           reportDelayMillis >= REPORT_TIMEOUT_MILLIS && stream != null && !stream.isWritable();
@@ -211,9 +217,11 @@ final class ReplicationSender implements MeterBinder {
     /** The stream stays open, because one blocked group says nothing about the others. */
     private synchronized void failLateAppends() {
       checkScheduled = false;
+      long timeoutMillis =
+          policy.hasManyGroups() ? LARGE_HOST_REPORT_TIMEOUT_MILLIS : REPORT_TIMEOUT_MILLIS;
       while (!pendingAppends.isEmpty()) {
         PendingAppend oldest = pendingAppends.values().iterator().next();
-        if (!closed && oldest.sentMillis() + REPORT_TIMEOUT_MILLIS > getNowMillis()) {
+        if (!closed && oldest.sentMillis() + timeoutMillis > getNowMillis()) {
           break;
         }
         handleReport(AppendReport.newBuilder().setNumber(oldest.append().getNumber()).build());
@@ -226,10 +234,14 @@ final class ReplicationSender implements MeterBinder {
       if (pending != null) {
         reportDelayMillis = getNowMillis() - pending.sentMillis();
         pendingBytes -= pending.append().getSerializedSize();
+        boolean stored =
+            report.getPosition() == pending.append().getPosition()
+                && report.getRunningHash() == pending.append().getRunningHash();
         completeAppend(
             pending.callback(),
-            report.getPosition() == pending.append().getPosition()
-                && report.getRunningHash() == pending.append().getRunningHash());
+            stored
+                ? AppendResult.STORED
+                : new AppendResult(false, LogTails.decodeTips(report.getTipsList())));
       }
     }
 

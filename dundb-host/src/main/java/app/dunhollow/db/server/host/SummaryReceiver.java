@@ -7,7 +7,12 @@ import app.dunhollow.db.server.proto.GroupSummary;
 import app.dunhollow.db.server.proto.RangeDigests;
 import app.dunhollow.db.server.proto.SummaryPage;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +65,34 @@ record SummaryReceiver(MaintenanceContext context, DigestIndex index, RepairQueu
     }
     repairQueue.startTasks();
     return true;
+  }
+
+  /** Serves another host's request for the summaries of {@code groupIds}. Any thread. */
+  List<GroupSummary> readSummaries(List<ByteString> groupIds) {
+    List<GroupSummary> summaries = new ArrayList<>();
+    for (ByteString groupId : groupIds) {
+      ByteString digest = context.storage().findDigest(new GroupId(groupId));
+      if (digest != null) {
+        summaries.add(GroupSummary.newBuilder().setGroupId(groupId).setDigest(digest).build());
+      }
+    }
+    return summaries;
+  }
+
+  /** Handles the result of {@link #readSummaries} on {@code source}, requested in this epoch. */
+  void compareRequested(MachineId source, Set<GroupId> groupIds, List<GroupSummary> summaries) {
+    HostEpoch epoch = context.policy().getEpoch();
+    Map<ByteString, ByteString> digests = new HashMap<>();
+    summaries.forEach(summary -> digests.put(summary.getGroupId(), summary.getDigest()));
+    for (GroupId groupId : groupIds) {
+      ByteString digest = digests.get(groupId.bytes());
+      if (digest != null && repairQueue.addFetch(groupId, source, digest)) {
+        epoch.markDifferent(groupId, source);
+      } else {
+        epoch.markFetched(groupId, source);
+      }
+      epoch.markCompared(groupId, source);
+    }
   }
 
   /**

@@ -1,14 +1,17 @@
 package app.dunhollow.db.server.host;
 
-import static java.util.Objects.requireNonNull;
-
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.feature.Feature;
+import app.dunhollow.db.replication.log.AppendResult;
+import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.server.proto.Append;
 import app.dunhollow.db.server.proto.FleetRequest;
-import app.dunhollow.db.server.proto.GroupSummary;
+import app.dunhollow.db.server.proto.GroupFrontier;
 import app.dunhollow.db.server.proto.LogTail;
 import app.dunhollow.db.server.proto.TailRequest;
 import com.google.protobuf.ByteString;
@@ -20,15 +23,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Repairs the groups in which one owner has only missed the last entries, in batches, and without
- * an engine or a session on either side. The entries are stored like an append of the replication
+ * Repairs the groups in which an owner only lacks some recent entries, in batches, and without an
+ * engine or a session on either side. The entries are stored like an append of the replication
  * stream, with the same checks. See journal/host-tail-repair.md.
  */
 record TailFetcher(MaintenanceContext context) {
   static final int MAX_GROUP_COUNT = 64;
 
-  /** A search in vain reads this many entries, and only one of two owners can be ahead. */
-  private static final int FIRST_SEARCH_ENTRY_COUNT = 4;
+  /** An owner that is ahead by so few entries makes no call. A search in vain reads them all. */
+  private static final int MAX_SEARCH_ENTRY_COUNT = 4;
 
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
@@ -53,11 +56,11 @@ record TailFetcher(MaintenanceContext context) {
         () -> {
           List<LogTail> tails = new ArrayList<>();
           long byteCount = 0;
-          for (GroupSummary group : request.getGroupsList()) {
+          for (GroupFrontier group : request.getGroupsList()) {
             if (tails.size() == MAX_GROUP_COUNT || byteCount > MAX_RESPONSE_BYTES) {
               break;
             }
-            LogTail tail = readTail(new GroupId(group.getGroupId()), group.getDigest());
+            LogTail tail = readTail(group);
             tails.add(tail);
             byteCount += tail.getSerializedSize();
           }
@@ -78,7 +81,7 @@ record TailFetcher(MaintenanceContext context) {
                 request ->
                     callSource(source, request)
                         .thenComposeAsync(
-                            tails -> storeTails(source, request, tails, announced, outcomes),
+                            tails -> storeTails(source, request, tails, outcomes),
                             this::executeInBackground),
                 context.executor())
             .handle((unused, failure) -> outcomes);
@@ -92,17 +95,31 @@ record TailFetcher(MaintenanceContext context) {
     TailRequest.Builder request = TailRequest.newBuilder();
     announced.forEach(
         (groupId, sourceDigest) -> {
-          ByteString digest = findDigest(groupId);
-          if (digest == null) {
+          try {
+            outcomes.put(groupId, addGroup(request, groupId, sourceDigest));
+          } catch (CorruptRecordException | RefusedInputException | StorageException e) {
             outcomes.put(groupId, Outcome.NEEDS_SESSION);
-          } else if (containsCopy(groupId, sourceDigest, FIRST_SEARCH_ENTRY_COUNT)) {
-            outcomes.put(groupId, Outcome.FETCHED);
-          } else {
-            request.addGroups(
-                GroupSummary.newBuilder().setGroupId(groupId.bytes()).setDigest(digest));
           }
         });
     return request.build();
+  }
+
+  /** Returns {@link Outcome#UNANSWERED} if it has added the group to {@code request}. */
+  private Outcome addGroup(TailRequest.Builder request, GroupId groupId, ByteString sourceDigest) {
+    ByteString digest = findDigest(groupId);
+    if (digest == null || HostStorage.readWeight(digest) < HostStorage.readWeight(sourceDigest)) {
+      return Outcome.NEEDS_SESSION;
+    }
+    EntryLog log = loadLog(groupId);
+    if (LogTails.hadDigest(groupId, log, sourceDigest, MAX_SEARCH_ENTRY_COUNT)) {
+      return Outcome.FETCHED;
+    }
+    request.addGroups(
+        GroupFrontier.newBuilder()
+            .setGroupId(groupId.bytes())
+            .addAllTips(LogTails.encodeTips(log.getAncestry().getTipsAfter(0)))
+            .setSnapshotWeight(HostStorage.readWeight(digest)));
+    return Outcome.UNANSWERED;
   }
 
   private CompletableFuture<List<LogTail>> callSource(MachineId source, TailRequest request) {
@@ -121,56 +138,49 @@ record TailFetcher(MaintenanceContext context) {
   }
 
   private CompletableFuture<Void> storeTails(
-      MachineId source,
-      TailRequest request,
-      List<LogTail> tails,
-      Map<GroupId, ByteString> announced,
-      Map<GroupId, Outcome> outcomes) {
+      MachineId source, TailRequest request, List<LogTail> tails, Map<GroupId, Outcome> outcomes) {
     List<CompletableFuture<?>> appends = new ArrayList<>();
     for (int index = 0; index < Math.min(tails.size(), request.getGroupsCount()); index++) {
       GroupId groupId = new GroupId(request.getGroups(index).getGroupId());
       LogTail tail = tails.get(index);
-      CompletableFuture<Boolean> fetched = new CompletableFuture<>();
-      if (tail.getFrontierHash().isEmpty()) {
-        ByteString sourceDigest = requireNonNull(announced.get(groupId));
-        fetched.complete(containsCopy(groupId, sourceDigest, LogTails.MAX_ENTRY_COUNT));
+      CompletableFuture<AppendResult> fetched = new CompletableFuture<>();
+      if (tail.getTipsCount() == 0) {
+        fetched.complete(AppendResult.REFUSED);
       } else {
         Append.Builder append =
             Append.newBuilder()
                 .setGroupId(groupId.bytes())
                 .addAllEntries(tail.getEntriesList())
-                .setFrontierHash(tail.getFrontierHash());
-        context.groups().appendRepair(source, append.build(), fetched::complete);
+                .addAllTips(tail.getTipsList());
+        context.groups().appendFromHost(source, append.build(), fetched::complete);
       }
       appends.add(
           fetched.thenAccept(
-              done -> outcomes.put(groupId, done ? Outcome.FETCHED : Outcome.NEEDS_SESSION)));
+              result ->
+                  outcomes.put(
+                      groupId, result.stored() ? Outcome.FETCHED : Outcome.NEEDS_SESSION)));
     }
     return CompletableFuture.allOf(appends.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Returns an empty tail if the copy with {@code otherDigest} needs more than entries. */
-  private LogTail readTail(GroupId groupId, ByteString otherDigest) {
+  /** Returns an empty tail if the {@code other} copy needs more than entries. */
+  private LogTail readTail(GroupFrontier other) {
+    GroupId groupId = new GroupId(other.getGroupId());
     ByteString digest = findDigest(groupId);
-    LogTail tail =
-        digest == null || HostStorage.readWeight(digest) > HostStorage.readWeight(otherDigest)
-            ? null
-            : LogTails.findTail(
-                groupId,
-                context.storage().getStore(groupId),
-                otherDigest,
-                LogTails.MAX_ENTRY_COUNT);
-    return tail == null ? LogTail.getDefaultInstance() : tail;
+    try {
+      LogTail tail =
+          digest == null || HostStorage.readWeight(digest) > other.getSnapshotWeight()
+              ? null
+              : LogTails.findTail(loadLog(groupId), LogTails.decodeTips(other.getTipsList()));
+      return tail == null ? LogTail.getDefaultInstance() : tail;
+    } catch (CorruptRecordException | StorageException e) {
+      return LogTail.getDefaultInstance();
+    }
   }
 
-  /** Returns whether this host's copy has all that the one with {@code otherDigest} has. */
-  private boolean containsCopy(GroupId groupId, ByteString otherDigest, int maxEntryCount) {
-    ByteString digest = findDigest(groupId);
-    return digest != null
-        && HostStorage.readWeight(digest) >= HostStorage.readWeight(otherDigest)
-        && LogTails.findTail(
-                groupId, context.storage().getStore(groupId), otherDigest, maxEntryCount)
-            != null;
+  /** The group's replica may be committing meanwhile. */
+  private EntryLog loadLog(GroupId groupId) {
+    return new EntryLog(new RecordStore(context.storage().getStore(groupId)));
   }
 
   /** Returns null also if the group's records may not be durable yet, or cannot be read. */

@@ -54,7 +54,7 @@ class ManyGroupsTest {
     VirtualDevice device = connected.get(0);
 
     device.start();
-    fleet.scheduler.advanceTime(StartupGate.UNREACHABLE_TIMEOUT_MILLIS + 5_000);
+    fleet.scheduler.advanceTime(CatchUpGate.UNREACHABLE_TIMEOUT_MILLIS + 5_000);
 
     assertThat(device.replica.getStatus().connectedPeerCount()).isEqualTo(1);
   }
@@ -80,6 +80,82 @@ class ManyGroupsTest {
     fleet.waitUntil(() -> member.replica.getStatus().isCaughtUpSince(exchangeNumber));
 
     assertThat(member.texts).isEqualTo(founder.texts);
+  }
+
+  @Test
+  void reconnectAfterARestartDoesNotWaitForTheOtherGroups() {
+    VirtualDevice founder = connected.get(0);
+    VirtualDevice member = founder.startJoiner().awaitWritable();
+    fleet.scheduler.advanceTime(5_000);
+    member.stop();
+    VirtualHost upstream = fleet.listOwners(founder.groupId).get(0);
+    upstream.kill();
+    fleet.scheduler.advanceTime(10_000);
+    writeAndReplicate(List.of(founder));
+    connected.forEach(VirtualDevice::stop);
+    fleet.scheduler.advanceTime(5_000);
+    fleet.hosts.forEach(VirtualHost::kill);
+    // So no host can build its index of digests.
+    fleet.hosts.forEach(host -> host.storage.allListingsFailing = true);
+    fleet.hosts.forEach(VirtualHost::start);
+
+    member.start();
+    fleet.hosts.stream()
+        .filter(host -> host != upstream)
+        .forEach(host -> fleet.network.cutLinks(member.transport, host.transport));
+    fleet.scheduler.advanceTime(1_000);
+
+    assertThat(member.replica.getStatus().caughtUp()).isTrue();
+    assertThat(member.texts).isEqualTo(founder.texts);
+    assertThat(countEngineLoads(fleet.hosts)).isZero();
+  }
+
+  @Test
+  void ownerThatIsCutOffAndReturnsUnderTraffic() {
+    double loadCount = countEngineLoads(fleet.hosts);
+    VirtualHost isolated = fleet.hosts.get(0);
+    fleet
+        .hosts
+        .subList(1, 3)
+        .forEach(host -> fleet.network.cutLinks(isolated.transport, host.transport));
+    fleet.scheduler.advanceTime(10_000);
+    fleet.network.isolateMachine(isolated.transport);
+    fleet.scheduler.advanceTime(10_000);
+    List<VirtualDevice> others = founders.subList(20, founders.size());
+    others.forEach(VirtualDevice::start);
+    others.forEach(device -> fleet.network.cutLinks(device.transport, isolated.transport));
+    fleet.scheduler.advanceTime(5_000);
+    writeAndReplicate(founders);
+    others.forEach(VirtualDevice::stop);
+
+    fleet.network.healAllLinks();
+    others.forEach(VirtualDevice::start);
+    for (int step = 0; step < 30; step++) {
+      founders.forEach(device -> device.writeText("write " + device.texts.size()));
+      fleet.scheduler.advanceTime(100);
+    }
+    founders.forEach(VirtualDevice::awaitReplicated);
+    fleet.awaitSettled(founders);
+
+    assertThat(countEngineLoads(fleet.hosts)).isEqualTo(loadCount);
+  }
+
+  @Test
+  void fleetStatusSettlesWhileDevicesWrite() {
+    fleet.hosts.get(0).kill();
+    fleet.scheduler.advanceTime(5_000);
+    fleet.hosts.get(0).start();
+    int settledCount = 0;
+
+    for (int step = 0; step < 40; step++) {
+      for (VirtualDevice device : connected) {
+        device.writeText("write " + device.texts.size());
+        fleet.scheduler.advanceTime(7);
+      }
+      settledCount = fleet.queryStatus().isSettled() ? settledCount + 1 : 0;
+    }
+
+    assertThat(settledCount).isGreaterThanOrEqualTo(20);
   }
 
   @Test

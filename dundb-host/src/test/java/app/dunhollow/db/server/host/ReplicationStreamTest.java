@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
+import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.EntryId;
@@ -103,6 +104,45 @@ class ReplicationStreamTest {
 
     assertThat(owners.get(2).storage.findDigest(founder.groupId))
         .isEqualTo(owners.get(0).storage.findDigest(founder.groupId));
+  }
+
+  @Test
+  void appendsThatCrossNeedNoSession() {
+    VirtualDevice member = founder.startJoiner().awaitWritable();
+    fleet.network.cutLinks(member.transport, owners.get(0).transport);
+    fleet.scheduler.advanceTime(30_000);
+    double loadCount = countEngineLoads();
+
+    for (int count = 0; count < 20; count++) {
+      founder.writeText("founder " + count);
+      member.writeText("member " + count);
+      fleet.scheduler.advanceTime(3 * count);
+    }
+    founder.awaitReplicated();
+    member.awaitReplicated();
+    fleet.scheduler.advanceTime(500);
+
+    assertThat(member.texts).hasSize(41).isEqualTo(founder.texts);
+    assertThat(owners.stream().map(host -> host.storage.findDigest(founder.groupId)).distinct())
+        .hasSize(1);
+    assertThat(countAppends("retried")).isPositive();
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
+  void tipsProveAnAppendOnlyIfTheOwnerHasAllOfThemAndNoFurtherRecordOfADevice() {
+    List<EntryId> earlierTips = readLog().getAncestry().getTipsAfter(0);
+    founder.writeText("a further commit");
+    fleet.scheduler.advanceTime(5_000);
+    assertThat(sendTips(earlierTips)).isTrue();
+
+    List<EntryId> unknownTips = new ArrayList<>(earlierTips);
+    unknownTips.add(signCommit(founder.key).getId());
+    assertThat(sendTips(unknownTips)).isFalse();
+
+    founder.createInvitation(InvitationOptions.DEFAULT);
+    fleet.scheduler.advanceTime(20_000);
+    assertThat(sendTips(earlierTips)).isFalse();
   }
 
   @Test
@@ -291,12 +331,27 @@ class ReplicationStreamTest {
             .setFrontierHash(readLog().getAncestry().computeFrontierHash(additions))
             .setPosition(1)
             .build();
-    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    return sendAppend(source, append);
+  }
+
+  private boolean sendTips(List<EntryId> tips) {
+    Append.Builder append = Append.newBuilder().setGroupId(founder.groupId.bytes()).setPosition(1);
+    return sendAppend(owners.get(0), append.addAllTips(LogTails.encodeTips(tips)).build());
+  }
+
+  private double countEngineLoads() {
+    return owners.stream()
+        .mapToDouble(host -> host.meters.get("dundb.engine.loads").functionCounter().count())
+        .sum();
+  }
+
+  private boolean sendAppend(VirtualHost source, Append append) {
+    CompletableFuture<AppendResult> stored = new CompletableFuture<>();
     new ReplicationSender(
             source.machine, new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL))
         .sendAppend(owners.get(1).entry.endpoint(), append, /* spare= */ false, stored::complete);
     fleet.waitUntil(stored::isDone);
-    return stored.join();
+    return stored.join().stored();
   }
 
   private EntryLog readLog() {

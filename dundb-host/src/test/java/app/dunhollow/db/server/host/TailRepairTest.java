@@ -44,8 +44,8 @@ class TailRepairTest {
     List<VirtualDevice> changed = founders.subList(0, 3);
     changed.forEach(VirtualDevice::start);
     changed.get(0).writeText("x".repeat(20_000));
-    for (int count = 0; count <= LogTails.MAX_ENTRY_COUNT; count++) {
-      changed.get(1).writeText("" + count);
+    for (int count = 0; count <= LogTails.MAX_BYTES / 1_000; count++) {
+      changed.get(1).writeText(count + "x".repeat(1_000));
     }
     VirtualDevice member = changed.get(2).startJoiner().awaitWritable();
     fleet.scheduler.advanceTime(5_000);
@@ -74,9 +74,11 @@ class TailRepairTest {
     others.forEach(VirtualHost::start);
     writeAndStop(founder, "only on the other two");
 
+    double loadCount = countEngineLoads(others);
     absent.start();
     fleet.awaitSettled(founders);
 
+    assertThat(countEngineLoads(fleet.hosts)).isEqualTo(loadCount);
     assertThat(founder.startJoiner().awaitWritable().texts)
         .contains("only on one owner", "only on the other two");
   }

@@ -14,12 +14,17 @@ import org.jspecify.annotations.Nullable;
 public final class BufferedListener implements StreamListener {
   private final List<Consumer<StreamListener>> pendingEvents = new ArrayList<>();
   private @Nullable StreamListener listener;
+  private volatile boolean closed;
 
   /** Passes the earlier and all later events to {@code target}. */
   public synchronized void setTarget(StreamListener target) {
     listener = target;
     pendingEvents.forEach(event -> event.accept(target));
     pendingEvents.clear();
+  }
+
+  public boolean isClosed() {
+    return closed;
   }
 
   synchronized boolean hasTarget() {
@@ -63,6 +68,7 @@ public final class BufferedListener implements StreamListener {
 
   @Override
   public void onClose(String reason) {
+    closed = true;
     forwardEvent(target -> target.onClose(reason));
   }
 

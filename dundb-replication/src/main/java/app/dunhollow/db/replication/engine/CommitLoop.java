@@ -23,6 +23,8 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.ExecutorWatchdog;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.channel.SessionHandover;
+import app.dunhollow.db.replication.log.AppendResult;
+import app.dunhollow.db.replication.log.FrontierClaim;
 import app.dunhollow.db.replication.state.ObjectLookup;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -30,7 +32,6 @@ import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -376,17 +377,16 @@ final class CommitLoop {
     return true;
   }
 
-  CompletableFuture<Boolean> appendFromHost(
-      MachineId host, List<ByteString> entries, ByteString frontierHash) {
-    AtomicBoolean appended = new AtomicBoolean();
+  CompletableFuture<AppendResult> appendFromHost(
+      MachineId host, List<ByteString> entries, FrontierClaim claim) {
+    AtomicReference<AppendResult> appended = new AtomicReference<>(AppendResult.REFUSED);
     if (!spaceProbe.isWaiting()) {
-      runEvent(
-          () ->
-              appended.set(((HostEngine) getEngine()).appendFromHost(host, entries, frontierHash)));
+      runEvent(() -> appended.set(((HostEngine) getEngine()).appendFromHost(host, entries, claim)));
     }
-    return appended.get() && engine != null
-        ? whenFlushed().handle((result, failure) -> failure == null)
-        : CompletableFuture.completedFuture(false);
+    AppendResult result = engine == null ? AppendResult.REFUSED : requireNonNull(appended.get());
+    return result.stored()
+        ? whenFlushed().handle((unused, failure) -> failure == null ? result : AppendResult.REFUSED)
+        : CompletableFuture.completedFuture(result);
   }
 
   boolean isLoaded() {

@@ -9,6 +9,8 @@ import app.dunhollow.db.replication.HostSyncResult;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.SessionHandover;
+import app.dunhollow.db.replication.log.AppendResult;
+import app.dunhollow.db.replication.log.FrontierClaim;
 import app.dunhollow.db.replication.maintenance.LevelReporter;
 import app.dunhollow.db.replication.progress.DeviceSightings;
 import app.dunhollow.db.replication.proto.Batch;
@@ -76,9 +78,9 @@ final class HostEngine extends SyncEngine {
   }
 
   /** See {@link Replica#appendFromHost}. */
-  boolean appendFromHost(MachineId host, List<ByteString> entries, ByteString frontierHash) {
+  AppendResult appendFromHost(MachineId host, List<ByteString> entries, FrontierClaim claim) {
     beforeEvent();
-    return forwarding.appendFromHost(host, entries, frontierHash);
+    return forwarding.appendFromHost(host, entries, claim);
   }
 
   /** Completes {@link #acceptStream} for a session that ran without the engine. */

@@ -25,6 +25,8 @@ import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.departure.ForgetCheck;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.log.AppendResult;
+import app.dunhollow.db.replication.log.FrontierClaim;
 import app.dunhollow.db.replication.maintenance.LevelRaiser;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
@@ -160,11 +162,11 @@ public final class Replica {
 
   /**
    * On a host: appends the {@code entries} from the {@link EntryForwarder} of {@code host}, if they
-   * lead to the frontier with {@code frontierHash}. The result is whether that is then on disk.
+   * complete the log of {@code claim}.
    */
-  public CompletableFuture<Boolean> appendFromHost(
-      MachineId host, List<ByteString> entries, ByteString frontierHash) {
-    return loop.appendFromHost(host, entries, frontierHash);
+  public CompletableFuture<AppendResult> appendFromHost(
+      MachineId host, List<ByteString> entries, FrontierClaim claim) {
+    return loop.appendFromHost(host, entries, claim);
   }
 
   /** Queues {@code task} before {@link #closeIfIdle}, or returns false after it. Any thread. */

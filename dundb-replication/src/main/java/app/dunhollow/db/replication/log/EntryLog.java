@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -220,10 +221,21 @@ public final class EntryLog {
    * if an item is corrupt, a snapshot, a staged control record or a split commit.
    */
   public @Nullable List<ByteString> readPlainEntries(long position, int maxBytes) {
+    return readPlainEntries(position, maxBytes, item -> false);
+  }
+
+  /** Like the other form, without the items that match {@code isSkipped}. */
+  public @Nullable List<ByteString> readPlainEntries(
+      long position, int maxBytes, Predicate<LogItem> isSkipped) {
     List<ByteString> entries = new ArrayList<>();
+    long endPosition = position;
     try {
       for (LogItem item :
           position < getEnd() ? readItems(position + 1, maxBytes) : List.<LogItem>of()) {
+        endPosition++;
+        if (isSkipped.test(item)) {
+          continue;
+        }
         if (!(item instanceof EntryItem entry) || entry.isStaged() || entry.getPartBytes() > 0) {
           return null;
         }
@@ -232,7 +244,7 @@ public final class EntryLog {
     } catch (CorruptRecordException e) {
       return null;
     }
-    return position + entries.size() == getEnd() ? entries : null;
+    return endPosition == getEnd() ? entries : null;
   }
 
   private List<LogRecord> readRecords(long start, int maxBytes) {

@@ -49,7 +49,7 @@ public final class LogSummaries {
         || (peerSummary.getTipsCount() > 0 && isFrontierSmall(log.getAncestry()));
   }
 
-  static boolean isFrontierSmall(Ancestry ancestry) {
+  public static boolean isFrontierSmall(Ancestry ancestry) {
     return ancestry.getTipCount() <= MAX_SMALL_TIP_COUNT;
   }
 }

@@ -7,7 +7,9 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.EntryForwarder;
 import app.dunhollow.db.replication.HostPolicy;
 import app.dunhollow.db.replication.fetch.RecordRepair;
+import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.log.FrontierClaim;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.progress.PeerCursors;
 import app.dunhollow.db.replication.proto.DeletionState;
@@ -64,23 +66,24 @@ public final class HostForwarding {
   }
 
   /**
-   * Appends the {@code serializedEntries} that {@code host} has forwarded. Returns whether this log
-   * now holds the frontier with {@code frontierHash}; if not, a session must compare the logs.
+   * Appends the {@code serializedEntries} that {@code host} has forwarded, if they complete the log
+   * of {@code claim}. The result is not yet durable.
    */
-  public boolean appendFromHost(
-      MachineId host, List<ByteString> serializedEntries, ByteString frontierHash) {
+  public AppendResult appendFromHost(
+      MachineId host, List<ByteString> serializedEntries, FrontierClaim claim) {
     if (!isLiveHost(state)
         || !state.getMembership().isHost(host)
         || state.getStore().getFreeBytes() <= 0) {
-      return false;
+      return AppendResult.REFUSED;
     }
     // A receipt that this host appends meanwhile has to reach the others.
     sessions.recordDeviceUse();
     EntryValidator validator = new EntryValidator(state, host);
     try {
       List<Entry> entries = validator.authenticateEntries(serializedEntries);
-      if (!state.getAncestry().computeFrontierHash(entries).equals(frontierHash)) {
-        return false;
+      List<MachineId> owners = policy.getHostList().selectHostIds(state.getGroupId());
+      if (!claim.isHeldAfter(state.getAncestry(), entries, owners)) {
+        return claim.describeMismatch(state.getAncestry());
       }
       for (Entry entry : entries) {
         if (!state.getAncestry().containsEntry(entry.getId())) {
@@ -89,12 +92,12 @@ public final class HostForwarding {
           receivedCount++;
         }
       }
-      return true;
+      return AppendResult.STORED;
     } catch (RefusedInputException e) {
-      return false;
+      return AppendResult.REFUSED;
     } catch (CorruptRecordException e) {
       repair.scheduleRepair(e);
-      return false;
+      return AppendResult.REFUSED;
     }
   }
 
@@ -152,6 +155,9 @@ public final class HostForwarding {
    * Returns whether forwarded entries have failed, whose confirmation the sessions must ask for.
    */
   boolean takeFailure() {
+    if (forwarder != null) {
+      forwarder.sendRetries(state.getLog());
+    }
     boolean failed = forwarder != null && forwarder.takeFailure();
     if (failed) {
       cursors.setAwaitedPosition(state.getLog().getEnd());

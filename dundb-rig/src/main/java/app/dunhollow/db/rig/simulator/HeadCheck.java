@@ -89,6 +89,7 @@ final class HeadCheck implements HeadObserver {
     host.world.trace.countState(RareState.ANSWER_FROM_HEAD_RECORD);
     host.world.trace.countStateIf(
         !opening.getState().getSummary().hasCursor(), RareState.HEAD_RECORD_ANSWER_WITHOUT_CURSOR);
+    host.world.trace.countStateIf(state.getHashMismatch(), RareState.HEAD_RECORD_HASH_MISMATCH);
     if (!getReplica(groupId).corruptKeys.isEmpty()) {
       return;
     }
@@ -100,7 +101,7 @@ final class HeadCheck implements HeadObserver {
     // The copy's policy knows no fleet time and no unreachable host.
     SessionState actualState =
         state.toBuilder().clearFleetMillis().setRoute(Route.getDefaultInstance()).build();
-    boolean active = opening.getState().getRoute().getActive();
+    boolean active = opening.getState().getRoute().getActive() && !state.getHashMismatch();
     // The head requests no offers.
     Invariant.HEAD_EQUALS_ENGINE.check(
         answers.size() >= (active ? 2 : 1)
