@@ -98,13 +98,14 @@ final class HeadLogSender {
 
   /**
    * Returns batches with all that the device lacks, of which the last has no position yet and may
-   * be empty. Returns null if that exceeds about {@code maxBytes}, or if an item needs the engine.
+   * be empty. Returns null if that exceeds {@code maxBytes}, or if an item needs the engine.
    */
   @Nullable List<Batch.Builder> readBatches(GroupHead head, int maxBytes) {
     EntryLog log = head.log();
     List<Batch.Builder> batches = new ArrayList<>(1);
     Batch.Builder batch = Batch.newBuilder().addAllAssumed(EntryId.toMessages(assumedIds));
     int batchBytes = 0;
+    int totalBytes = 0;
     long position =
         coverage == null
             ? sentPrefix.getPosition()
@@ -123,11 +124,12 @@ final class HeadLogSender {
         ByteString entry = ((EntryItem) item).getEntry();
         batch.addEntries(entry);
         batchBytes += entry.size();
+        totalBytes += entry.size();
       }
       position++;
     }
     batches.add(batch);
-    return position == log.getEnd() ? batches : null;
+    return position == log.getEnd() && totalBytes <= maxBytes ? batches : null;
   }
 
   /** Records that the device has been sent all of {@code log}. */

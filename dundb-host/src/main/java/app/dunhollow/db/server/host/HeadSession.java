@@ -37,8 +37,8 @@ final class HeadSession {
   /** A larger backlog needs the engine's flow control, or may be larger than a snapshot. */
   private static final int MAX_BACKLOG_BYTES = 128 * 1024;
 
-  /** The engine pushes this much without credit to a device that asks for offers. */
-  private static final int MAX_UNREQUESTED_BYTES = 8 * 1024;
+  /** Half of what the engine, by its estimate, pushes to a new session that asks for offers. */
+  private static final int MAX_UNREQUESTED_BYTES = 16 * 1024;
 
   private static final int MAX_AWAITED_BATCH_COUNT = 1_024;
 
