@@ -38,7 +38,10 @@ public final class FanOutPacer {
   private long inspectedLogEnd;
   private long releasedLogEnd;
   private long nextReleaseMillis = Long.MIN_VALUE;
-  private long earliestReleaseMillis = Long.MIN_VALUE;
+  private long nextUrgentMillis = Long.MIN_VALUE;
+
+  /** Whether a commit of an established member awaits its release. */
+  private boolean urgent;
 
   public FanOutPacer(Clock clock) {
     this.clock = clock;
@@ -74,22 +77,20 @@ public final class FanOutPacer {
     if (logEnd == releasedLogEnd) {
       return true;
     }
-    if (!pollDeadline.test(earliestReleaseMillis)) {
-      return false;
-    }
     long nowMillis = clock.getMonotonicMillis();
-    if (nowMillis < nextReleaseMillis
-        && !hasUrgentCommit(log)
-        && !pollDeadline.test(nextReleaseMillis)) {
+    boolean paced = hostSessionCount >= MIN_PACED_SESSION_COUNT;
+    urgent = urgent || ((paced || nowMillis < nextReleaseMillis) && hasUrgentCommit(log));
+    if (!pollDeadline.test(urgent ? nextUrgentMillis : nextReleaseMillis)) {
       return false;
     }
     releasedLogEnd = logEnd;
     inspectedLogEnd = logEnd;
-    if (hostSessionCount >= MIN_PACED_SESSION_COUNT) {
-      earliestReleaseMillis =
+    if (paced && urgent) {
+      nextUrgentMillis =
           nowMillis
               + Math.min(BATCH_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_SESSION * hostSessionCount);
     }
+    urgent = false;
     if (isInBurst()) {
       nextReleaseMillis = nowMillis + BATCH_INTERVAL_MILLIS;
     }
