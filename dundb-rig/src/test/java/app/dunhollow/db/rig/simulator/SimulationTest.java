@@ -69,40 +69,52 @@ class SimulationTest {
 
   @Test
   void idleDeviceCatchesUp() {
-    assertThat(runCommand("--first-seed", "9219810", "--seeds", "1", "--without=COMPACTION"))
+    assertThat(
+            runCommand(
+                "--first-seed", "9219810", "--seeds", "1", "--without=COMPACTION,LARGE_HOSTS"))
         .contains("1 seeds, 0 failed");
   }
 
   @Test
   @ExpectedToFail("A partial heal takes 11.2 s; not diagnosed")
   void partialHealWithZonesIsTimely() {
-    assertThat(runCommand("--first-seed", "14002177", "--seeds", "1", "--without=COMPACTION"))
+    assertThat(
+            runCommand(
+                "--first-seed", "14002177", "--seeds", "1", "--without=COMPACTION,LARGE_HOSTS"))
         .contains("1 seeds, 0 failed");
   }
 
   @Test
   void deviceBecomesReplicatedAfterAFullDisk() {
-    assertThat(runCommand("--first-seed", "14000021", "--seeds", "1", "--without=COMPACTION"))
+    assertThat(
+            runCommand(
+                "--first-seed", "14000021", "--seeds", "1", "--without=COMPACTION,LARGE_HOSTS"))
         .contains("1 seeds, 0 failed");
   }
 
   @Test
   @ExpectedToFail("A joiner awaits a key after its inviter's disk was erased; not diagnosed")
   void joinCompletesAfterItsInviterIsErased() {
-    assertThat(runCommand("--first-seed", "9316185", "--seeds", "1", "--without=COMPACTION"))
+    assertThat(
+            runCommand(
+                "--first-seed", "9316185", "--seeds", "1", "--without=COMPACTION,LARGE_HOSTS"))
         .contains("1 seeds, 0 failed");
   }
 
   @Test
   @ExpectedToFail("A synced device joins again after a clone has left; not diagnosed")
   void syncedDeviceDoesNotJoinAgainAfterItsCloneLeaves() {
-    assertThat(runCommand("--first-seed", "9319821", "--seeds", "1", "--without=COMPACTION"))
+    assertThat(
+            runCommand(
+                "--first-seed", "9319821", "--seeds", "1", "--without=COMPACTION,LARGE_HOSTS"))
         .contains("1 seeds, 0 failed");
   }
 
   @Test
   void idleGroupSendsOnlyHeartbeats() {
-    assertThat(runCommand("--first-seed", "9300367", "--seeds", "1", "--without=COMPACTION"))
+    assertThat(
+            runCommand(
+                "--first-seed", "9300367", "--seeds", "1", "--without=COMPACTION,LARGE_HOSTS"))
         .contains("1 seeds, 0 failed");
   }
 
