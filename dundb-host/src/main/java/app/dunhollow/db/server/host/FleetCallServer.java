@@ -103,41 +103,23 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
             syncGroupTo(caller, new GroupId(request.getSyncGroupId()))
                 .whenComplete((done, failure) -> sendResponse.accept(failure == null && done));
       }
-      case COPY -> {
-        var unused =
-            maintenance
-                .copier
-                .readCopies(request.getCopy())
-                .whenComplete(
-                    (copies, failure) -> {
-                      if (failure == null) {
-                        response.addAllCopies(copies);
-                      }
-                      sendResponse.accept(failure == null);
-                    });
-      }
-      case TAILS -> {
-        var unused =
-            new TailFetcher(context)
-                .readTails(request.getTails())
-                .whenComplete(
-                    (tails, failure) -> {
-                      if (failure == null) {
-                        response.addAllTails(tails);
-                      }
-                      sendResponse.accept(failure == null);
-                    });
-      }
-      case DIGESTS -> {
-        var unused =
-            CompletableFuture.runAsync(
-                    () ->
-                        response.addAllSummaries(
-                            maintenance.receiver.readSummaries(
-                                request.getDigests().getGroupIdsList())),
-                    context.executor().getScheduler()::execute)
-                .whenComplete((result, failure) -> sendResponse.accept(failure == null));
-      }
+      case COPY ->
+          respondWhenDone(
+              maintenance.copier.readCopies(request.getCopy()).thenAccept(response::addAllCopies),
+              sendResponse);
+      case TAILS ->
+          respondWhenDone(
+              new TailFetcher(context)
+                  .readTails(request.getTails())
+                  .thenAccept(response::addAllTails),
+              sendResponse);
+      case DIGESTS ->
+          respondWhenDone(
+              maintenance
+                  .receiver
+                  .readSummaries(request.getDigests())
+                  .thenAccept(response::addAllSummaries),
+              sendResponse);
       case DIGEST_GROUP_ID ->
           maintenance.scrubber.findVerifiedDigest(
               new GroupId(request.getDigestGroupId()),
@@ -155,6 +137,10 @@ final class FleetCallServer implements PeerNetwork.StreamAcceptor {
         sendResponse.accept(false);
       }
     }
+  }
+
+  private static void respondWhenDone(CompletableFuture<?> work, Consumer<Boolean> sendResponse) {
+    var unused = work.whenComplete((result, failure) -> sendResponse.accept(failure == null));
   }
 
   private void serveOrderCall(

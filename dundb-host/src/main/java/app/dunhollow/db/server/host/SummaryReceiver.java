@@ -3,6 +3,7 @@ package app.dunhollow.db.server.host;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.HostEpoch;
+import app.dunhollow.db.server.proto.CopyRequest;
 import app.dunhollow.db.server.proto.GroupSummary;
 import app.dunhollow.db.server.proto.RangeDigests;
 import app.dunhollow.db.server.proto.SummaryPage;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,8 +69,13 @@ record SummaryReceiver(MaintenanceContext context, DigestIndex index, RepairQueu
     return true;
   }
 
-  /** Serves another host's request for the summaries of {@code groupIds}. Any thread. */
-  List<GroupSummary> readSummaries(List<ByteString> groupIds) {
+  /** Serves another host's request. Completes on a worker, since devices wait for the answer. */
+  CompletableFuture<List<GroupSummary>> readSummaries(CopyRequest request) {
+    return CompletableFuture.supplyAsync(
+        () -> findSummaries(request.getGroupIdsList()), context.executor().getScheduler());
+  }
+
+  private List<GroupSummary> findSummaries(List<ByteString> groupIds) {
     List<GroupSummary> summaries = new ArrayList<>();
     for (ByteString groupId : groupIds) {
       ByteString digest = context.storage().findDigest(new GroupId(groupId));

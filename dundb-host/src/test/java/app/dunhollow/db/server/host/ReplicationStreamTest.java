@@ -116,7 +116,7 @@ class ReplicationStreamTest {
     for (int count = 0; count < 20; count++) {
       founder.writeText("founder " + count);
       member.writeText("member " + count);
-      fleet.scheduler.advanceTime(3 * count);
+      fleet.scheduler.advanceTime(3L * count);
     }
     founder.awaitReplicated();
     member.awaitReplicated();

@@ -86,9 +86,10 @@ public final class FanOutPacer {
     releasedLogEnd = logEnd;
     inspectedLogEnd = logEnd;
     if (paced && urgent) {
-      nextUrgentMillis =
-          nowMillis
-              + Math.min(BATCH_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_SESSION * hostSessionCount);
+      long intervalMillis =
+          Math.min(BATCH_INTERVAL_MILLIS, INTERVAL_MILLIS_PER_SESSION * hostSessionCount);
+      // After a pause, two commits leave without a delay.
+      nextUrgentMillis = Math.max(nextUrgentMillis + intervalMillis, nowMillis);
     }
     urgent = false;
     if (isInBurst()) {
