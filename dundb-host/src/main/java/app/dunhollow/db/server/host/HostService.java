@@ -113,7 +113,7 @@ public final class HostService implements MeterBinder {
                     : null,
             catchUpGate::awaitsComparison);
     policy.setWatchServer(watchServer);
-    push = new PushService(machine, policy, new HostedSubscriptions(storage, groups));
+    push = new PushService(machine, policy, new HostedSubscriptions(storage, groups, policy));
     policy.setEntryListener(push::recordEntries);
     maintenance.startTasks(watchServer::handleDigestChange);
     machine.network().acceptStreams(this::acceptStream);

@@ -24,8 +24,10 @@ import java.util.function.Predicate;
 final class HostedSubscriptions implements SubscriptionStore {
   private final HostStorage storage;
   private final HostedGroups groups;
+  private final FleetPolicy policy;
 
-  HostedSubscriptions(HostStorage storage, HostedGroups groups) {
+  HostedSubscriptions(HostStorage storage, HostedGroups groups, FleetPolicy policy) {
+    this.policy = policy;
     this.storage = storage;
     this.groups = groups;
   }
@@ -43,7 +45,9 @@ final class HostedSubscriptions implements SubscriptionStore {
   public CompletableFuture<Optional<List<PushSubscription>>> mergeSubscriptions(
       GroupId groupId, List<PushSubscription> added) {
     CompletableFuture<Optional<List<PushSubscription>>> result = new CompletableFuture<>();
-    if (added.isEmpty() ? readSubscriptions(groupId).isEmpty() : !isStored(groupId)) {
+    if (policy.getOrders().findRefusal(groupId) != null) {
+      result.complete(Optional.empty());
+    } else if (added.isEmpty() ? readSubscriptions(groupId).isEmpty() : !isStored(groupId)) {
       result.complete(Optional.of(List.of()));
     } else {
       groups.runWithMembers(

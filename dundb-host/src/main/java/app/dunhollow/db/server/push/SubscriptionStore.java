@@ -13,8 +13,8 @@ public interface SubscriptionStore {
 
   /**
    * Stores those of {@code added} that are new, deletes those of all devices that are not members,
-   * and returns the result once it is on disk. That is empty after a failure, and for an unknown
-   * group. May block on one read.
+   * and returns the result once it is on disk. That is empty after a failure, and for a group that
+   * the operator has blocked. An unknown group has no subscription. May block on one read.
    */
   CompletableFuture<Optional<List<PushSubscription>>> mergeSubscriptions(
       GroupId groupId, List<PushSubscription> added);

@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.proto.PushWake;
 import app.dunhollow.db.replication.push.PushCall;
 import app.dunhollow.db.replication.push.PushRegistrar;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
+import app.dunhollow.db.server.proto.GroupAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -341,6 +342,24 @@ class PushTest {
   }
 
   @Test
+  void blockedGroupStoresNoTokenAndWakesNobody() {
+    stopDevice(phone);
+    writeAndExpect(TOKEN);
+    writeAndExpect();
+
+    assertThat(
+            new VirtualOperator(fleet)
+                .setAccess(writer.groupId, GroupAccess.GROUP_ACCESS_BLOCKED)
+                .complete())
+        .isTrue();
+    advanceTime(180_000);
+
+    assertThat(tokens).isEmpty();
+    assertThat(callOwner(writer.replica.getMachine(), createRegistration("other")).getStoredList())
+        .containsExactly(false);
+  }
+
+  @Test
   void hostStoresNothingForAStrangerOrAnUnknownGroup() {
     Identity key = Identity.generate(fleet.random);
     Machine stranger = fleet.createMachine(key, fleet.network.attach(key.getId(), List.of()));
@@ -467,7 +486,7 @@ class PushTest {
   }
 
   private List<String> readTokens(VirtualHost host) {
-    return new HostedSubscriptions(host.storage, null)
+    return new HostedSubscriptions(host.storage, null, null)
         .readSubscriptions(writer.groupId).stream().map(PushSubscription::getToken).toList();
   }
 
