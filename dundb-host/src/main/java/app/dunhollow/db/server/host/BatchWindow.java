@@ -2,7 +2,9 @@ package app.dunhollow.db.server.host;
 
 /**
  * The congestion window of a refill: how many batches may be fetched and validated at once, and how
- * many groups each requests. It halves when devices get slow answers, and otherwise grows.
+ * many groups each requests. It halves when devices get slow answers, and otherwise grows. Slow
+ * answers have many causes, so half of the cores are guaranteed. See
+ * journal/host-reconciliation.md.
  */
 final class BatchWindow {
   /** Each batch is validated on one core, while as many others are on the network. */
@@ -10,13 +12,19 @@ final class BatchWindow {
 
   static final int MIN_BATCH_SIZE = 16;
 
+  private final int minBatchCount;
   private int runningCount;
-  private double batchLimit = 1;
+  private double batchLimit;
   private int batchSize = MIN_BATCH_SIZE;
   private long startedCount;
 
   /** The batches up to this number started under a larger limit, and do not halve it again. */
   private long lastNumberBeforeDecrease;
+
+  BatchWindow(int coreCount) {
+    minBatchCount = Math.max(1, Math.min(MAX_BATCH_COUNT, coreCount / 2));
+    batchLimit = minBatchCount;
+  }
 
   boolean hasFreeSlot() {
     return runningCount < (int) batchLimit;
@@ -38,7 +46,7 @@ final class BatchWindow {
 
   /** Returns to the smallest window, from which it opens quickly. */
   void resetLimits() {
-    batchLimit = 1;
+    batchLimit = minBatchCount;
     batchSize = MIN_BATCH_SIZE;
     lastNumberBeforeDecrease = 0;
   }
@@ -52,7 +60,7 @@ final class BatchWindow {
       double increase = lastNumberBeforeDecrease == 0 ? 1 : 1 / batchLimit;
       batchLimit = Math.min(MAX_BATCH_COUNT, batchLimit + increase);
     } else if (batchNumber > lastNumberBeforeDecrease) {
-      batchLimit = Math.max(1, batchLimit / 2);
+      batchLimit = Math.max(minBatchCount, batchLimit / 2);
       lastNumberBeforeDecrease = startedCount;
     }
   }

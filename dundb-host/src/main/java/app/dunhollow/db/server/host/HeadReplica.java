@@ -12,8 +12,6 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.channel.SessionHandover;
 import app.dunhollow.db.replication.engine.GroupHandover;
-import app.dunhollow.db.replication.engine.HeadBuilder;
-import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.join.FanOutPacer;
 import app.dunhollow.db.replication.log.AppendResult;
 import app.dunhollow.db.replication.log.Entry;
@@ -57,6 +55,7 @@ final class HeadReplica {
   private final HostedStore groupStore;
   private final HostPolicy policy;
   private final GroupForwarder forwarder;
+  private final GroupOwners owners;
 
   /** Other threads iterate over it. */
   private final List<HeadSession> sessions = new CopyOnWriteArrayList<>();
@@ -72,11 +71,6 @@ final class HeadReplica {
   /** The epoch in which the sessions began. */
   private @Nullable HostEpoch epoch;
 
-  /** The latest host list that is known to select the head record's owners. */
-  private long listVersion;
-
-  private long ownersHash;
-
   /** The entries up to here have been forwarded, or have come from another host. */
   private long passedLogEnd;
 
@@ -86,6 +80,7 @@ final class HeadReplica {
   private long forwardingMillis = Long.MAX_VALUE;
 
   private boolean eventWasLocal;
+  private boolean missing;
   private boolean snapshotDue;
   private int deviceCount;
 
@@ -106,6 +101,7 @@ final class HeadReplica {
     this.groupStore = groupStore;
     this.policy = policy;
     this.forwarder = forwarder;
+    owners = new GroupOwners(machine.identity().getId(), groupId, policy, forwarder);
   }
 
   /** Any thread. */
@@ -136,23 +132,8 @@ final class HeadReplica {
     }
   }
 
-  /** Returns whether the group's other hosts let this one serve devices without sessions. */
   boolean isFleetInSync() {
-    return isInSyncWith(policy.omitUnreachableHost(listOtherHosts()));
-  }
-
-  /** A host that is cut off would otherwise load the engines of all of its connected groups. */
-  private boolean canServeReads() {
-    return isFleetInSync()
-        || (policy.hasManyGroups()
-            && listOtherHosts().stream().allMatch(host -> policy.isUnreachable(host.id()))
-            && isInSyncWith(List.of()));
-  }
-
-  private boolean isInSyncWith(List<Endpoint> otherHosts) {
-    return forwarder.canReachHosts(otherHosts)
-        && policy.isSynchronized(groupId, otherHosts)
-        && policy.findClockOffsetMillis() != null;
+    return owners.isFleetInSync();
   }
 
   /**
@@ -163,11 +144,11 @@ final class HeadReplica {
     HostEpoch present = policy.getEpoch();
     if (!present.equals(epoch)) {
       epoch = present;
-      if (!sessions.isEmpty() && !hasCaughtUp()) {
+      if (!sessions.isEmpty() && !owners.hasCaughtUp()) {
         sessions.forEach(this::closeSession);
       }
     }
-    return sessions.isEmpty() || (hasPresentOwners() && canServeReads());
+    return sessions.isEmpty() || (owners.hasPresentOwners() && owners.canServeReads());
   }
 
   boolean tryAccept(GroupStream stream, OpeningMessage opening, HeadObserver observer) {
@@ -178,8 +159,8 @@ final class HeadReplica {
             ? HeadMessages.isOrdinaryJoin(message)
             : HeadMessages.isOrdinaryOpening(message))
         || !canContinue()
-        || !(message.hasJoinRequest() ? isFleetInSync() : canServeReads())
-        || !hasCaughtUp()) {
+        || !(message.hasJoinRequest() ? owners.isFleetInSync() : owners.canServeReads())
+        || !owners.hasCaughtUp()) {
       return false;
     }
     GroupHead loaded = loadHead();
@@ -265,17 +246,18 @@ final class HeadReplica {
     GroupHead loaded = canContinue() ? loadHead() : null;
     if (loaded == null && groupStore.get(HostStorage.DIGEST_KEY) == null) {
       // The engine would load only to find that it lacks the founding record.
+      missing = true;
       callback.accept(AppendResult.REFUSED);
       return true;
     }
-    List<MachineId> owners = policy.getHostList().selectHostIds(groupId);
+    List<MachineId> ownerIds = policy.getHostList().selectHostIds(groupId);
     List<Entry> entries = loaded == null ? null : loaded.parseEntries(append.getEntriesList());
-    if (loaded == null || entries == null || !owners.contains(host)) {
+    if (loaded == null || entries == null || !ownerIds.contains(host)) {
       return false;
     }
     try {
       FrontierClaim claim = LogTails.decodeClaim(append);
-      if (!claim.isHeldAfter(loaded.log().getAncestry(), entries, owners)) {
+      if (!claim.isHeldAfter(loaded.log().getAncestry(), entries, ownerIds)) {
         callback.accept(claim.describeMismatch(loaded.log().getAncestry()));
         return true;
       }
@@ -311,6 +293,13 @@ final class HeadReplica {
     boolean needed = !eventWasLocal;
     eventWasLocal = false;
     return needed;
+  }
+
+  /** Returns whether an append since the previous call has found that the group is not stored. */
+  boolean takeMissing() {
+    boolean wasMissing = missing;
+    missing = false;
+    return wasMissing;
   }
 
   /** Returns whether nothing may be sent before a commit. */
@@ -349,7 +338,7 @@ final class HeadReplica {
       snapshotDue = commitBytes >= head.record().getQuietSnapshotBytes();
       served &= commitBytes < head.record().getBusySnapshotBytes() || !needsSnapshot();
     }
-    Route route = sessions.isEmpty() ? Route.getDefaultInstance() : createRoute();
+    Route route = sessions.isEmpty() ? Route.getDefaultInstance() : owners.createRoute();
     Route listingRoute = listsConnectedPeers() ? addConnectedPeers(route) : route;
     fanOutMillis = Long.MAX_VALUE;
     if (pacer == null && sessions.size() >= FanOutPacer.MIN_PACED_SESSION_COUNT) {
@@ -418,7 +407,7 @@ final class HeadReplica {
     sessions.clear();
     eventWasLocal = false;
     unloadHead();
-    if (!handedOver.isEmpty() && !hasCaughtUp()) {
+    if (!handedOver.isEmpty() && !owners.hasCaughtUp()) {
       // A new host list or a returning owner does not void what the summaries proved for the group.
       requireNonNull(epoch).markCaughtUp(groupId);
     }
@@ -435,9 +424,8 @@ final class HeadReplica {
 
   private void forwardEntries(EntryLog log) {
     if (forwardingDue || getNowMillis() >= forwardingMillis) {
-      if (!isFleetInSync()
-          || !forwarder.tryForward(
-              log, passedLogEnd, policy.omitUnreachableHost(listOtherHosts()))) {
+      if (!owners.isFleetInSync()
+          || !forwarder.tryForward(log, passedLogEnd, owners.listTargets())) {
         forwarder.markFailed();
       }
       forwardingDue = false;
@@ -454,14 +442,14 @@ final class HeadReplica {
   }
 
   private void confirmMajority(EntryLog log) {
-    List<Endpoint> otherHosts = listOtherHosts();
+    List<Endpoint> otherHosts = owners.listOtherHosts();
     long[] positions = new long[otherHosts.size() + 1];
     for (int index = 0; index < otherHosts.size(); index++) {
       positions[index] = forwarder.getStoredPosition(otherHosts.get(index).id(), log);
     }
     positions[otherHosts.size()] = log.getEnd();
     long majorityPosition = HostTopology.findMajorityPosition(positions);
-    if (hasPresentOwners()) {
+    if (owners.hasPresentOwners()) {
       sessions.forEach(session -> session.recordMajorityPosition(majorityPosition));
     }
   }
@@ -482,16 +470,6 @@ final class HeadReplica {
                         ? !session.getStream().isSuspected()
                         : session.getStream().isResponsive())
             .map(HeadSession::getPeer));
-  }
-
-  private Route createRoute() {
-    Route route = Route.getDefaultInstance();
-    for (Endpoint host : listOtherHosts()) {
-      if (policy.isUnreachable(host.id())) {
-        route = route.toBuilder().addUnreachableHosts(host.id().bytes()).build();
-      }
-    }
-    return route;
   }
 
   private void completeReports(AppendResult result) {
@@ -530,26 +508,16 @@ final class HeadReplica {
       setHead(loaded);
     }
     // On a full disk, the engine refuses commits and still stores a deletion.
-    return hasPresentOwners()
+    return owners.hasPresentOwners()
             && groupStore.getFreeBytes() > 0
             && loaded.record().getOrderedQuotaBytes() == policy.getOrderedQuotaBytes(groupId)
         ? loaded
         : null;
   }
 
-  private boolean hasPresentOwners() {
-    HostList list = policy.getHostList();
-    if (list.getVersion() > listVersion
-        && HeadBuilder.computeOwnersHash(list, groupId) == ownersHash) {
-      listVersion = list.getVersion();
-    }
-    return listVersion == list.getVersion();
-  }
-
   private GroupHead setHead(GroupHead newHead) {
     updateHead(newHead);
-    listVersion = newHead.record().getListVersion();
-    ownersHash = newHead.record().getOwnersHash();
+    owners.setRecord(newHead.record());
     passedLogEnd = newHead.log().getEnd();
     return newHead;
   }
@@ -568,15 +536,5 @@ final class HeadReplica {
       store = new RecordStore(groupStore);
     }
     return store;
-  }
-
-  private boolean hasCaughtUp() {
-    return policy.hasCaughtUp(groupId, machine.identity().getId());
-  }
-
-  private List<Endpoint> listOtherHosts() {
-    List<Endpoint> hosts = new ArrayList<>(policy.getHostList().selectHosts(groupId));
-    hosts.removeIf(host -> host.id().equals(machine.identity().getId()));
-    return hosts;
   }
 }

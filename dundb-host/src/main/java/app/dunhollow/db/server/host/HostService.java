@@ -98,7 +98,8 @@ public final class HostService implements MeterBinder {
                 groups,
                 peers,
                 executor,
-                requests::isUnderLoad));
+                requests::isUnderLoad),
+            signals.coreCount());
     catchUpGate = new CatchUpGate(maintenance, requests::acceptGroupStream);
     callServer = new FleetCallServer(maintenance);
     servesWatches = machine.features().contains(Feature.GROUP_WATCH);

@@ -321,6 +321,10 @@ final class HostedGroup implements ReplicaListener {
           () -> {
             if (tryHead(this::finishHeadPass)) {
               scheduleTimer(QUIET_MILLIS);
+              // A refill can import only a group that is not loaded.
+              if (head.takeMissing()) {
+                closeIfIdle();
+              }
             } else {
               startEngine();
               replica.requestPass();

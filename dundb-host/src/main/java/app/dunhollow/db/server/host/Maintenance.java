@@ -25,10 +25,10 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   private final MissedAppends missedAppends;
   private final CheckpointReviews reviews;
 
-  Maintenance(Machine machine, MaintenanceContext context) {
+  Maintenance(Machine machine, MaintenanceContext context, int coreCount) {
     this.context = context;
     copier = new GroupCopier(machine, context);
-    repairQueue = new RepairQueue(context, copier);
+    repairQueue = new RepairQueue(context, copier, coreCount);
     index = new DigestIndex(context);
     publisher = new SummaryPublisher(context, index, repairQueue);
     receiver = new SummaryReceiver(context, index, repairQueue);

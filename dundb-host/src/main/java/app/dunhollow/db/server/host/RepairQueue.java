@@ -85,13 +85,18 @@ final class RepairQueue {
 
   private int handoverCount;
   private int sessionCount;
-  private double sessionLimit = MIN_SESSION_LIMIT;
-  private final BatchWindow batchWindow = new BatchWindow();
+  private final int minSessionLimit;
+  private double sessionLimit;
+  private final BatchWindow batchWindow;
 
   /** Includes the batches that only await their flush. */
   private int batchCount;
 
-  RepairQueue(MaintenanceContext context, GroupCopier copier) {
+  RepairQueue(MaintenanceContext context, GroupCopier copier, int coreCount) {
+    // A session mostly waits for round trips and fsyncs.
+    minSessionLimit = Math.max(MIN_SESSION_LIMIT, Math.min(MAX_SESSION_COUNT, coreCount));
+    sessionLimit = minSessionLimit;
+    batchWindow = new BatchWindow(coreCount);
     this.context = context;
     this.copier = copier;
     tailFetcher = new TailFetcher(context);
@@ -248,7 +253,7 @@ final class RepairQueue {
     context.storage().setImporting(batchCount > 0);
     if (sourceDigests.isEmpty()) {
       // The next repair can meet a different load.
-      sessionLimit = MIN_SESSION_LIMIT;
+      sessionLimit = minSessionLimit;
       batchWindow.resetLimits();
     }
   }
@@ -393,7 +398,10 @@ final class RepairQueue {
       } else if (index >= copyCount) {
         queueTask(task);
       } else if (!removeUnlessRequired(task)) {
-        sessionOnlyTasks.add(task);
+        // A stored copy differs from its summary only if the group is in use, so a tail will do.
+        if (findDigest(task) == null) {
+          sessionOnlyTasks.add(task);
+        }
         queueTask(task);
       }
       releaseGroup(task.groupId());
@@ -444,7 +452,7 @@ final class RepairQueue {
     scheduleRelease(underLoad, () -> sessionCount--);
     sessionLimit =
         underLoad
-            ? Math.max(MIN_SESSION_LIMIT, sessionLimit - 1)
+            ? Math.max(minSessionLimit, sessionLimit - 1)
             : Math.min(MAX_SESSION_COUNT, sessionLimit + 1 / sessionLimit);
     if (done) {
 

@@ -204,6 +204,23 @@ class ManyGroupsTest {
     assertThat(countEngineLoads(List.of(refilled))).isZero();
   }
 
+  @Test
+  void refillUnderTraffic() {
+    VirtualHost refilled = fleet.hosts.get(0);
+    double loadCount = countEngineLoads(fleet.hosts.subList(1, 3));
+    refilled.kill();
+    fleet.scheduler.advanceTime(10_000);
+
+    refilled.restartEmpty();
+    for (int step = 0; step < 60; step++) {
+      connected.forEach(device -> device.writeText("write " + device.texts.size()));
+      fleet.scheduler.advanceTime(50);
+    }
+    fleet.awaitSettled(founders);
+
+    assertThat(countEngineLoads(fleet.hosts)).isEqualTo(loadCount);
+  }
+
   private static void writeAndReplicate(List<VirtualDevice> devices) {
     devices.forEach(device -> device.writeText("write " + device.texts.size()));
     devices.forEach(VirtualDevice::awaitReplicated);
