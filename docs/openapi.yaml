@@ -372,6 +372,94 @@ paths:
           content:
             application/vnd.sqlite3: {}
         default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/attachments:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getAttachmentUsage
+      summary: Show the totals of the group's attachments on this device.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [local_bytes, cached_bytes, cache_limit_bytes, unreplicated_count, unsent_bytes]
+                properties:
+                  local_bytes: {type: integer}
+                  cached_bytes: {type: integer, description: "The part of local_bytes that the device may evict."}
+                  cache_limit_bytes: {type: integer, description: "For all groups together."}
+                  unreplicated_count: {type: integer}
+                  unsent_bytes: {type: integer}
+        default: {$ref: '#/components/responses/Error'}
+    post:
+      operationId: addAttachment
+      summary: Store up to 2 GiB on this device, and start to replicate them. Needs a writer.
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+      responses:
+        '201':
+          description: Created
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [attachment, size]
+                properties:
+                  attachment: {type: string, description: "The reference, for a TEXT ATTACHMENT column."}
+                  size: {type: integer}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/attachments/{reference}:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: reference, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: readAttachment
+      summary: Read an attachment, and download the parts that this device lacks.
+      parameters:
+        - {name: Range, in: header, schema: {type: string}, description: "One range of bytes."}
+        - {name: timeout_ms, in: query, schema: {type: integer, default: 10000}, description: "The longest wait in which nothing arrives."}
+      responses:
+        '200':
+          description: OK
+          content:
+            application/octet-stream: {}
+        '206':
+          description: The requested range
+          content:
+            application/octet-stream: {}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/attachments/{reference}/status:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: reference, in: path, required: true, schema: {type: string}}
+    get:
+      operationId: getAttachmentStatus
+      summary: Show the size and the progress of an attachment.
+      responses:
+        '200':
+          description: OK
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AttachmentStatus'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/groups/{group_id}/attachments/{reference}/prefetch:
+    parameters:
+      - {name: group_id, in: path, required: true, schema: {type: string}}
+      - {name: reference, in: path, required: true, schema: {type: string}}
+    post:
+      operationId: prefetchAttachment
+      summary: Download an attachment into the cache, in the background.
+      responses:
+        '202':
+          description: Accepted
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/AttachmentStatus'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/groups/{group_id}/invitations:
     parameters:
       - {name: group_id, in: path, required: true, schema: {type: string}}
@@ -956,6 +1044,14 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
   schemas:
+    AttachmentStatus:
+      type: object
+      required: [size, local_bytes, unsent_bytes, replicated]
+      properties:
+        size: {type: integer}
+        local_bytes: {type: integer, description: "What can be read offline."}
+        unsent_bytes: {type: integer, description: "What this device has yet to upload."}
+        replicated: {type: boolean, description: "This device waits for no confirmation of it."}
     Role:
       enum: [admin, writer, reader]
     Value:

@@ -1,5 +1,6 @@
 package app.dunhollow.db;
 
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.internal.Arguments;
 import app.dunhollow.db.internal.DefaultDevice;
 import app.dunhollow.db.internal.DeviceOptions;
@@ -101,6 +102,18 @@ public final class DeviceBuilder {
    */
   public DeviceBuilder maxFeatureLevel(int level) {
     options.features = FeatureSet.ALL.withMaxLevel(level);
+    return this;
+  }
+
+  /**
+   * Limits the attachments that this device keeps although hosts have them, over all groups. The
+   * default is 1 GiB. Open attachments, and those whose last copy it may hold, do not count.
+   */
+  public DeviceBuilder attachmentCacheBytes(long limitBytes) {
+    if (limitBytes < 0) {
+      throw new InvalidRequestException("limitBytes is " + limitBytes + ", expected at least 0");
+    }
+    options.attachmentCacheBytes = limitBytes;
     return this;
   }
 

@@ -217,6 +217,9 @@ public interface Group {
   /** Returns a JDBC view of this group, for libraries such as JDBI and jOOQ. */
   DataSource getDataSource();
 
+  /** Returns the photos and files that the columns of type {@code TEXT ATTACHMENT} refer to. */
+  Attachments getAttachments();
+
   /** Writes the present tables, indexes and views to {@code sqliteFile}, which must not exist. */
   void exportDatabase(Path sqliteFile);
 

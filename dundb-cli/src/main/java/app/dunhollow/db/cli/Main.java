@@ -9,6 +9,7 @@ import app.dunhollow.db.cli.server.HostCommand;
 import app.dunhollow.db.cli.server.NodeCommand;
 import app.dunhollow.db.cli.server.RelayCommand;
 import app.dunhollow.db.cli.user.AccountCommand;
+import app.dunhollow.db.cli.user.AttachmentCommand;
 import app.dunhollow.db.cli.user.CreateCommand;
 import app.dunhollow.db.cli.user.ExportCommand;
 import app.dunhollow.db.cli.user.ImportCommand;
@@ -65,6 +66,7 @@ public final class Main {
           PushTokenCommand.class,
           ImportCommand.class,
           ExportCommand.class,
+          AttachmentCommand.class,
           NodeCommand.class,
           RelayCommand.class,
           HostCommand.class,

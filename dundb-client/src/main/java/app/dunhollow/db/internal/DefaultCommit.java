@@ -6,8 +6,8 @@ import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
+import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.events.StatusPublisher;
-import app.dunhollow.db.replication.engine.Replica;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class DefaultCommit implements Commit {
   private final CommitReceipt receipt;
 
-  private final Replica replica;
+  private final GroupEngine engine;
   private final StatusPublisher statusPublisher;
 
-  DefaultCommit(CommitReceipt receipt, Replica replica, StatusPublisher statusPublisher) {
+  DefaultCommit(CommitReceipt receipt, GroupEngine engine, StatusPublisher statusPublisher) {
 
     this.receipt = receipt;
 
-    this.replica = replica;
+    this.engine = engine;
     this.statusPublisher = statusPublisher;
   }
 
@@ -66,6 +66,7 @@ final class DefaultCommit implements Commit {
   private boolean isReplicated(GroupStatus status) {
     return status.replicated()
         || (!receipt.hash().isEmpty()
-            && replica.getStatus().replicatedPosition() >= receipt.position());
+            && engine.getReplica().getStatus().replicatedPosition() >= receipt.position()
+            && engine.getAttachments().areReplicated(receipt.attachments()));
   }
 }

@@ -4,6 +4,7 @@ import app.dunhollow.db.Account;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.RecoverableGroup;
+import app.dunhollow.db.core.attachment.FileAttachmentDisk;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.files.RestoreDetector;
@@ -24,6 +25,7 @@ import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.internal.startup.Preloader;
 import app.dunhollow.db.internal.transfer.DatabaseImporter;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.attachment.AttachmentCache;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.RecoveryKey;
 import app.dunhollow.db.replication.membership.Founding;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 /** Implements {@link Device}: owns the directory, the threads, the network and the groups. */
 public final class DefaultDevice implements Device {
   private static final int DIRECTORY_FORMAT_VERSION = 1;
+
+  /** Attachments leave this much of the disk free. */
+  private static final long ROW_RESERVE_BYTES = 64L << 20;
 
   private final ResourceStack resources = new ResourceStack();
 
@@ -91,7 +96,13 @@ public final class DefaultDevice implements Device {
       resources.addResource(network::close);
       machine = network.createMachine(environment).withDiskCreatedAt(restoredAtMillis);
       libraries.getResult();
-      registry = new GroupRegistry(machine, keys, files, executors, options);
+      AttachmentCache attachments =
+          new AttachmentCache(
+              new FileAttachmentDisk(directory.getPath().resolve("attachments"), ROW_RESERVE_BYTES),
+              options.attachmentCacheBytes,
+              environment.scheduler());
+      resources.addResource(attachments::close);
+      registry = new GroupRegistry(machine, keys, files, attachments, executors, options);
       resources.addResource(registry::close);
       registry.resumeGroups(groupIds);
       account =

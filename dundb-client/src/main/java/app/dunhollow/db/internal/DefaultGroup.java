@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal;
 
+import app.dunhollow.db.Attachments;
 import app.dunhollow.db.ChangeEvent;
 import app.dunhollow.db.Commit;
 import app.dunhollow.db.Conflict;
@@ -61,6 +62,7 @@ final class DefaultGroup implements Group {
   private final StatusPublisher statusPublisher;
   private final ChangePublisher changePublisher;
   private final EngineHolder holder;
+  private final DefaultAttachments attachments;
 
   DefaultGroup(
       GroupRegistry registry,
@@ -72,6 +74,7 @@ final class DefaultGroup implements Group {
     holder =
         createHolder.apply(
             new EngineListener(statusPublisher::publishStatus, changePublisher::publishChange));
+    attachments = new DefaultAttachments(holder, statusPublisher, executors.background());
   }
 
   /** Returns whether the device is outside of the group, so that no wait can succeed. */
@@ -270,6 +273,11 @@ final class DefaultGroup implements Group {
   }
 
   @Override
+  public Attachments getAttachments() {
+    return attachments;
+  }
+
+  @Override
   public DataSource getDataSource() {
     return new GroupDataSource(holder::acquireLease);
   }
@@ -400,12 +408,19 @@ final class DefaultGroup implements Group {
 
   @Override
   public void leave() {
-    runMembership(membership -> membership.editMembership(MembershipEditor::createLeave));
+    attachments.runAfterHandover(
+        () -> runMembership(membership -> membership.editMembership(MembershipEditor::createLeave)),
+        "delete their rows");
   }
 
   @Override
   public void forget(boolean discardUnreplicated) {
-    registry.forgetGroup(this, discardUnreplicated);
+    if (discardUnreplicated) {
+      registry.forgetGroup(this, true);
+    } else {
+      attachments.runAfterHandover(
+          () -> registry.forgetGroup(this, false), "set discardUnreplicated");
+    }
   }
 
   @Override
@@ -432,6 +447,7 @@ final class DefaultGroup implements Group {
   void close(boolean staysDormant) {
     holder.checkNoOpenTransaction();
     changePublisher.close();
+    attachments.close();
     try {
       holder.close(staysDormant);
     } finally {
@@ -458,9 +474,7 @@ final class DefaultGroup implements Group {
     return holder.call(
         engine ->
             new DefaultCommit(
-                CommitReceipt.awaitReceipt(write.apply(engine)),
-                engine.getReplica(),
-                statusPublisher));
+                CommitReceipt.awaitReceipt(write.apply(engine)), engine, statusPublisher));
   }
 
   private <T> T callReader(Function<GroupReader, T> action) {

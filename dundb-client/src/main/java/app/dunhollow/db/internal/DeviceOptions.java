@@ -2,6 +2,7 @@ package app.dunhollow.db.internal;
 
 import app.dunhollow.db.DeviceKeyStore;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.replication.attachment.AttachmentCache;
 import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ public final class DeviceOptions {
   public @Nullable String proxyUri;
   public boolean lanDiscovery;
   public boolean localSharing = true;
+  public long attachmentCacheBytes = AttachmentCache.DEFAULT_LIMIT_BYTES;
   public FeatureSet features = FeatureSet.ALL;
   public @Nullable FleetCredential fleet;
   public @Nullable DeviceKeyStore keyStore;

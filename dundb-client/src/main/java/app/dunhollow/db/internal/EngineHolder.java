@@ -15,6 +15,7 @@ import app.dunhollow.db.internal.engine.GroupLock;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.attachment.AttachmentCache;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.join.EndpointMessages;
 import app.dunhollow.db.replication.proto.DormantRecord;
@@ -45,7 +46,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EngineHolder {
   /** What all groups of a device share. */
-  record Context(Machine machine, KeyGenerations keys, GroupFiles files, OpenGroups openGroups) {}
+  record Context(
+      Machine machine,
+      KeyGenerations keys,
+      GroupFiles files,
+      OpenGroups openGroups,
+      AttachmentCache attachments) {}
 
   /** An app that has used a group will probably use it again within this time. */
   private static final long MIN_IDLE_MILLIS = 2_000;
@@ -94,6 +100,10 @@ final class EngineHolder {
 
   Path getDatabaseFile() {
     return context.files().getDatabaseFile(groupId);
+  }
+
+  Context getContext() {
+    return context;
   }
 
   long getLastUseMillis() {
@@ -230,7 +240,8 @@ final class EngineHolder {
   /** Returns whether the device has nothing left to send. */
   boolean isDelivered() {
     GroupEngine engine = findEngine();
-    return engine == null || engine.getReplica().getStatus().delivered();
+    return engine == null
+        || (engine.getReplica().getStatus().delivered() && engine.getAttachments().isReplicated());
   }
 
   /** Returns the key under which the device is or was in this group. */
@@ -327,12 +338,20 @@ final class EngineHolder {
 
   private GroupEngine createEngine() {
     context.keys().saveKeys();
-    return new GroupEngine(
-        context.machine(),
-        groupId,
-        context.files().getDatabaseFile(groupId),
-        store -> store,
-        listener);
+    GroupEngine engine =
+        new GroupEngine(
+            context.machine(),
+            groupId,
+            context.files().getDatabaseFile(groupId),
+            store -> store,
+            listener);
+    try {
+      engine.getAttachments().setCache(context.attachments());
+    } catch (RuntimeException e) {
+      engine.close();
+      throw e;
+    }
+    return engine;
   }
 
   private GroupEngine resumeEngine() {

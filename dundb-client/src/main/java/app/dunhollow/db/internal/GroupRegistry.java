@@ -6,6 +6,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.StorageException;
@@ -16,7 +17,10 @@ import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.internal.files.GroupFiles;
 import app.dunhollow.db.internal.files.KeyGenerations;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.attachment.AttachmentCache;
+import app.dunhollow.db.replication.attachment.AttachmentChannel;
 import app.dunhollow.db.replication.channel.BufferedListener;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.channel.EarlyStream;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.engine.Replica;
@@ -25,6 +29,7 @@ import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.join.EarlyJoinRequest;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.proto.AttachmentMessage;
 import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -65,6 +70,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       Machine machine,
       KeyGenerations keys,
       GroupFiles files,
+      AttachmentCache attachments,
       CallbackExecutors executors,
       DeviceOptions options) {
     this.machine = machine;
@@ -73,7 +79,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     fleet = options.fleet;
     pushToken = new DevicePushToken(machine, options.dataDirectory, groups);
     openGroups = new OpenGroups(machine);
-    context = new EngineHolder.Context(machine, keys, files, openGroups);
+    context = new EngineHolder.Context(machine, keys, files, openGroups, attachments);
   }
 
   void setAccount(DefaultAccount newAccount) {
@@ -157,6 +163,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     synchronized (this) {
       checkOpen();
       if (groups.remove(holder.getGroupId(), group)) {
+        context.attachments().eraseGroup(holder.getGroupId());
         files.deleteGroup(holder.getGroupId());
         pushToken.markChanged(holder.getGroupId());
       }
@@ -222,11 +229,11 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
   /** A stream for a group that is not open waits while that group opens. */
   @Override
   public StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
+    if (!ReplicaRouter.isGroupStream(openingMessage)) {
+      return acceptAttachmentStream(stream, AttachmentChannel.parseOpening(openingMessage));
+    }
     ReplicaRouter router = new ReplicaRouter(this::findOpenReplica);
-    DefaultGroup group =
-        ReplicaRouter.isGroupStream(openingMessage)
-            ? groups.get(OpeningMessage.parse(openingMessage).groupId())
-            : null;
+    DefaultGroup group = groups.get(OpeningMessage.parse(openingMessage).groupId());
     if (group == null
         || group.getHolder().findEngine() != null
         || group.getHolder().findFailure() != null) {
@@ -279,6 +286,32 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     if (closed) {
       throw new InvalidRequestException("The device is closed");
     }
+  }
+
+  private StreamListener acceptAttachmentStream(
+      PeerStream stream, @Nullable AttachmentMessage opening) {
+    GroupId groupId = AttachmentChannel.findGroupId(opening);
+    DefaultGroup group = groupId == null ? null : groups.get(groupId);
+    if (opening == null || group == null) {
+      stream.close();
+      return Channel.createIgnoringListener();
+    }
+    BufferedListener listener = new BufferedListener();
+    machine
+        .environment()
+        .scheduler()
+        .execute(
+            () -> {
+              try {
+                listener.setTarget(
+                    group
+                        .getHolder()
+                        .call(engine -> engine.getAttachments().acceptStream(stream, opening)));
+              } catch (DunDbException e) {
+                stream.close();
+              }
+            });
+    return listener;
   }
 
   /** The groups without a record go first, because they may have writes to deliver. */

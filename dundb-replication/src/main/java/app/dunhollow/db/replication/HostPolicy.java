@@ -8,6 +8,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.AttachmentSweep;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -79,6 +80,16 @@ public interface HostPolicy {
 
   /** Reports that a session has begun to refuse the commits of a group for lack of space. */
   default void recordQuotaRefusal(GroupId groupId, boolean diskFull, String reason) {}
+
+  /** Returns what the group's attachments count towards its quota. May list a directory. */
+  default long countAttachmentBytes(GroupId groupId) {
+    return 0;
+  }
+
+  /** Returns whether the attachments that {@code sweep} erases are gone. May list a directory. */
+  default boolean hasSweptAttachments(GroupId groupId, AttachmentSweep sweep) {
+    return true;
+  }
 
   /** Returns the present epoch. The first call after a pause already returns a new one. */
   HostEpoch getEpoch();

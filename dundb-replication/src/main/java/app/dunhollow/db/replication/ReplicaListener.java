@@ -6,6 +6,9 @@ public interface ReplicaListener {
 
   default void onMembershipChanged() {}
 
+  /** A device's replica has finished a pass. */
+  default void onDevicePassFinished() {}
+
   /** A host's replica has finished a pass, and has no further one queued. */
   default void onPassFinished() {}
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.ApiUrlFile;
 import app.dunhollow.db.cli.CommandException;
+import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.command.NetworkOptions;
 import app.dunhollow.db.server.node.ApiClient;
@@ -16,7 +17,11 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +86,28 @@ final class DeviceSession implements AutoCloseable {
   /** Streams the body of a successful response, or throws {@link ApiException}. */
   InputStream openResponse(String method, String path, @Nullable Object body) throws IOException {
     return openResponse(method, path, body, Duration.ZERO);
+  }
+
+  /** Durably creates {@code file} with the whole body at {@code path}, and returns its size. */
+  long downloadFile(String path, Path file) throws IOException {
+    if (Files.exists(file)) {
+      throw new InvalidRequestException("File " + file + " already exists");
+    }
+    Path outputDirectory = requireNonNull(file.toAbsolutePath().getParent());
+    Path partialFile = Files.createTempFile(outputDirectory, "dundb-", ".partial");
+    try {
+      // An export answers only once it has every attachment.
+      try (InputStream content = openResponse("GET", path, null, Duration.ofDays(1));
+          FileChannel output = FileChannel.open(partialFile, StandardOpenOption.WRITE)) {
+        content.transferTo(Channels.newOutputStream(output));
+        output.force(true);
+      }
+      long byteCount = Files.size(Files.move(partialFile, file));
+      PrivateFiles.syncDirectory(outputDirectory);
+      return byteCount;
+    } finally {
+      Files.deleteIfExists(partialFile);
+    }
   }
 
   private InputStream openResponse(

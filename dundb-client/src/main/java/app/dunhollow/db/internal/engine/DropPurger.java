@@ -60,7 +60,7 @@ final class DropPurger {
       if (replica.getStatus().caughtUp()
           && !database.getDropRetention().listRetainedTables().isEmpty()
           && replica.getMembership().getRole(replica.getId()) == Role.ADMIN) {
-        try (EngineTransaction transaction = new EngineTransaction(database, replica, () -> {})) {
+        try (EngineTransaction transaction = new EngineTransaction(engine, () -> {})) {
           boolean hasPurged =
               transaction.purgeDroppedRows(requireNonNull(machine.confirmedClock().readInterval()));
           // A failed flush is reported in the status, and the next check repeats the batch.

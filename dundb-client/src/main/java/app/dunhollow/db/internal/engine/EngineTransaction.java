@@ -3,6 +3,7 @@ package app.dunhollow.db.internal.engine;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
+import app.dunhollow.db.core.attachment.AttachmentId;
 import app.dunhollow.db.core.runtime.Futures;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -28,6 +29,7 @@ import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
 
   private final GroupDatabase database;
   private final Replica replica;
+  private final EngineAttachments attachments;
   private final Runnable releaseExecutor;
   private final LocalTransaction transaction;
   private @Nullable String idempotencyKey;
@@ -52,9 +55,10 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
   private boolean ended;
   private volatile Thread lastThread = Thread.currentThread();
 
-  EngineTransaction(GroupDatabase database, Replica replica, Runnable releaseExecutor) {
-    this.database = database;
-    this.replica = replica;
+  EngineTransaction(GroupEngine engine, Runnable releaseExecutor) {
+    database = engine.getDatabase();
+    replica = engine.getReplica();
+    attachments = engine.getAttachments();
     this.releaseExecutor = releaseExecutor;
     try {
       transaction = database.beginTransaction();
@@ -323,9 +327,13 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       throw new UnsupportedSchemaException(
           "The write uses a table or column that the group lacks, and this process was refused a write as a reader before its ensureSchema, which may be a migration; reopen the device and run its migrations first, or use named migrations");
     }
+    Set<AttachmentId> attachmentIds = transaction.listAttachments();
     try {
       Supplier<LocalCommit> commit =
           output == null ? () -> new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
+      if (!attachmentIds.isEmpty()) {
+        attachments.recordCommit(attachmentIds);
+      }
       if (idempotencyKey != null) {
         database
             .getIdempotencyStore()
@@ -336,7 +344,9 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
                 /* hasChanges= */ output != null);
       }
       transaction.release();
-      return () -> new CommitReceipt(commit.get().hash(), commit.get().position(), false, results);
+      return () ->
+          new CommitReceipt(
+              commit.get().hash(), commit.get().position(), false, results, attachmentIds);
     } catch (PermissionDeniedException e) {
       // Refused before anything was appended.
       database.recordRefusedWrite();

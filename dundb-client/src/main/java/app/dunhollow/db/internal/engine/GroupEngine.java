@@ -69,6 +69,7 @@ public final class GroupEngine {
   private final LateRowMigrator lateRows;
   private final DeferredMigrations deferredMigrations = new DeferredMigrations(this);
   private final MembershipOperations membership;
+  private final EngineAttachments attachments;
 
   /** The latest request would never be answered in time for waits shorter than a round trip. */
   private volatile long oldestAwaitedExchange;
@@ -98,11 +99,13 @@ public final class GroupEngine {
       EngineListener listener) {
 
     this.groupId = groupId;
+    attachments = new EngineAttachments(this, machine, listener.onStatusChanged());
     repair = new TableRepair(machine, groupId, file);
     database =
         repair.openDatabase(
             changes -> {
               scheduleWalErasure();
+              getAttachments().handleRowChange();
               listener.onChange().accept(() -> GroupReader.toChangeEvent(changes));
             });
     lateRows = new LateRowMigrator(this, database, machine.environment().random());
@@ -116,6 +119,11 @@ public final class GroupEngine {
             lateRows.scheduleIfDue();
             repair.handleStatus(status);
             scheduleWalErasure();
+          }
+
+          @Override
+          public void onDevicePassFinished() {
+            attachments.updateView();
           }
 
           @Override
@@ -224,13 +232,13 @@ public final class GroupEngine {
     prepareTransaction();
     lateRows.migrateAllRows();
     deferredMigrations.runIfPromoted();
-    return new EngineTransaction(database, replica, releaseExecutor);
+    return new EngineTransaction(this, releaseExecutor);
   }
 
   /** Begins a transaction in a task of the executor. It can see rows that await a migration. */
   EngineTransaction createBackgroundTransaction() {
     prepareTransaction();
-    return new EngineTransaction(database, replica, () -> {});
+    return new EngineTransaction(this, () -> {});
   }
 
   private void prepareTransaction() {
@@ -360,7 +368,7 @@ public final class GroupEngine {
         !toGroupState(status.state()).isJoining() && status.state() != JoinState.REJECTED;
     int tableCount = database.getCatalog().getVisibleTables().size();
     Long syncedAtMillis = status.lastSyncedAtMillis();
-    ReplicaError error = status.lastError();
+    ReplicaError error = status.lastError() != null ? status.lastError() : attachments.findError();
     return new GroupStatus(
         groupId.toString(),
         replica.getId().toString(),
@@ -374,7 +382,7 @@ public final class GroupEngine {
         status.isCaughtUpSince(exchangeNumber),
         syncedAtMillis == null ? null : Instant.ofEpochMilli(syncedAtMillis),
         status.unreplicatedCommitCount(),
-        status.replicated() && !hasDueImport,
+        status.replicated() && !hasDueImport && attachments.isReplicated(),
         error == null ? null : new SyncError(error.code(), error.message()),
         synced ? status.featureLevel().level() : null,
         formatIds(status.featureLevel().outdatedDevices()),
@@ -399,6 +407,10 @@ public final class GroupEngine {
 
   public Replica getReplica() {
     return replica;
+  }
+
+  public EngineAttachments getAttachments() {
+    return attachments;
   }
 
   public GroupLock getLock() {
@@ -451,6 +463,7 @@ public final class GroupEngine {
       if (!repair.isPending()
           && !lateRows.isScheduled()
           && deferredMigrations.isEmpty()
+          && attachments.isIdle()
           && !reader.hasOpenCursors()) {
         record = replica.closeIfDormant(condition);
       }
@@ -533,6 +546,7 @@ public final class GroupEngine {
 
   private void releaseResources() {
     walEraser.close();
+    attachments.close();
     repair.getVerifier().close();
     lock.markClosed();
     try (database) {

@@ -65,6 +65,12 @@ public final class NetworkOptions {
       description = "Keep groups at or below this feature level, so that older devices can join.")
   private @Nullable Integer maxFeatureLevel;
 
+  @Option(
+      names = "--attachment-cache-bytes",
+      paramLabel = "N",
+      description = "Limit the cache of attachments that hosts store. Default: 1 GiB.")
+  private @Nullable Long attachmentCacheBytes;
+
   /** Returns whether the user gave none of these options. */
   public boolean isEmpty() {
     return fleetFile == null
@@ -74,6 +80,7 @@ public final class NetworkOptions {
         && listenAddress == null
         && proxy.getUri() == null
         && maxFeatureLevel == null
+        && attachmentCacheBytes == null
         && !lanDiscovery
         && !noLocalSharing;
   }
@@ -102,6 +109,9 @@ public final class NetworkOptions {
     }
     if (maxFeatureLevel != null) {
       builder.maxFeatureLevel(maxFeatureLevel);
+    }
+    if (attachmentCacheBytes != null) {
+      builder.attachmentCacheBytes(attachmentCacheBytes);
     }
     if (listenAddress != null) {
       builder.listen(listenAddress);

@@ -46,6 +46,9 @@ public interface PeerStream {
   /** Reports that a received message of {@code byteCount} bytes has been processed. */
   void releaseBytes(int byteCount);
 
+  /** Gives the other streams of the session nearly all of the link while they have data. */
+  default void markBulk() {}
+
   /** Lifts the limits for strangers from this stream and its session. */
   void markAuthorized();
 

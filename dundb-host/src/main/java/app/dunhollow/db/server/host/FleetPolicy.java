@@ -11,11 +11,14 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Founding;
+import app.dunhollow.db.replication.proto.AttachmentSweep;
 import app.dunhollow.db.replication.proto.Refusal;
 import app.dunhollow.db.replication.watch.WatchServer;
+import app.dunhollow.db.server.attachment.AttachmentService;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,6 +72,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private volatile @Nullable WatchServer watchServer;
   private volatile BiConsumer<GroupId, MachineId> entryListener = (groupId, peer) -> {};
   private volatile BooleanSupplier hasManyGroups = () -> false;
+  private volatile Optional<AttachmentService> attachments = Optional.empty();
 
   /** What each host announced in its latest answer to a poll. */
   private final Map<MachineId, FeatureSet> hostFeatures = new ConcurrentHashMap<>();
@@ -109,6 +113,24 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   @Override
   public void recordEntries(GroupId groupId, MachineId peer) {
     entryListener.accept(groupId, peer);
+  }
+
+  void setAttachments(AttachmentService service) {
+    attachments = Optional.of(service);
+  }
+
+  Optional<AttachmentService> getAttachments() {
+    return attachments;
+  }
+
+  @Override
+  public long countAttachmentBytes(GroupId groupId) {
+    return attachments.map(service -> service.countQuotaBytes(groupId)).orElse(0L);
+  }
+
+  @Override
+  public boolean hasSweptAttachments(GroupId groupId, AttachmentSweep sweep) {
+    return attachments.map(service -> service.hasApplied(groupId, sweep)).orElse(true);
   }
 
   void startPauseDetection() {

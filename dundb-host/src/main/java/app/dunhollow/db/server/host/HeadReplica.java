@@ -278,6 +278,11 @@ final class HeadReplica {
     return true;
   }
 
+  /** Returns null if the engine must decide who is a member. */
+  @Nullable GroupHead findValidHead() {
+    return canContinue() ? loadHead() : null;
+  }
+
   void closeSession(HeadSession session) {
     session.saveCursor(getStore());
     session.getStream().setSession(null);

@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.attachment.FileAttachmentDisk;
 import app.dunhollow.db.core.files.DataDirectory;
 import app.dunhollow.db.core.files.RestoreDetector;
 import app.dunhollow.db.core.net.Address;
@@ -13,6 +14,7 @@ import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.attachment.ObjectBucket;
 import app.dunhollow.db.server.push.PushReceiver;
 import app.dunhollow.db.transport.SocketTransport;
 import app.dunhollow.db.transport.session.SessionNetwork;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An always-on replica of many groups, on real sockets and disks. It holds no content key. */
 public final class Host implements MeterBinder, AutoCloseable {
@@ -39,6 +42,9 @@ public final class Host implements MeterBinder, AutoCloseable {
   private static final int BACKGROUND_THREAD_COUNT =
       Math.max(1, Runtime.getRuntime().availableProcessors() - 1);
 
+  /** Attachments leave this much of the disk to the logs. */
+  private static final long LOG_RESERVE_BYTES = 2L << 30;
+
   private final ResourceStack resources = new ResourceStack();
 
   private final RocksDbEngine storage;
@@ -54,6 +60,13 @@ public final class Host implements MeterBinder, AutoCloseable {
    *     directory is in use
    */
   public Host(HostOptions options) {
+    this(options, null);
+  }
+
+  /**
+   * Starts a host that moves its attachments into {@code bucket}, which the caller closes later.
+   */
+  public Host(HostOptions options, @Nullable ObjectBucket bucket) {
     HostListFiles listFiles = new HostListFiles(options.dataDirectory(), options.key().getId());
     SocketTransport.Builder transportBuilder =
         configureTransport(
@@ -81,11 +94,13 @@ public final class Host implements MeterBinder, AutoCloseable {
       SessionNetwork network = transport.getNetwork();
       network.followPeerModes();
       scheduler.sendOnWorkers(network.getScheduler());
+      Machine machine =
+          new Machine(options.key(), environment, network)
+              .withDiskCreatedAt(lossMillis)
+              .withFeatures(options.features());
       service =
           new HostService(
-              new Machine(options.key(), environment, network)
-                  .withDiskCreatedAt(lossMillis)
-                  .withFeatures(options.features()),
+              machine,
               hostList,
               storage,
               writer,
@@ -100,6 +115,13 @@ public final class Host implements MeterBinder, AutoCloseable {
       if (lastListed != null) {
         service.setLastListed(lastListed);
       }
+      ThreadPoolScheduler attachmentThreads = new ThreadPoolScheduler(MAX_WORKER_COUNT);
+      resources.addResource(attachmentThreads);
+      service.startAttachments(
+          machine,
+          new FileAttachmentDisk(directory.getPath().resolve("attachments"), LOG_RESERVE_BYTES),
+          bucket,
+          attachmentThreads);
       network.setHandshakeAdmission(service.getHandshakeAdmission());
       resources.addResource(() -> service.closeReplicas().join());
       resources.addResource(network);

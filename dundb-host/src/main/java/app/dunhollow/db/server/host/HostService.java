@@ -1,16 +1,20 @@
 package app.dunhollow.db.server.host;
 
+import app.dunhollow.db.core.attachment.AttachmentDisk;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.replication.attachment.AttachmentChannel;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.push.PushCall;
 import app.dunhollow.db.replication.watch.WatchServer;
+import app.dunhollow.db.server.attachment.AttachmentService;
+import app.dunhollow.db.server.attachment.ObjectBucket;
 import app.dunhollow.db.server.push.PushReceiver;
 import app.dunhollow.db.server.push.PushService;
 import app.dunhollow.db.transport.session.HandshakeAdmission;
@@ -20,6 +24,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that a host does, on an injected network, storage and scheduler: it serves its groups,
@@ -155,6 +160,23 @@ public final class HostService implements MeterBinder {
     maintenance.context.executor().execute(() -> maintenance.orders.recordHostList(list));
   }
 
+  /** Starts to store attachments on {@code disk}, and with a {@code bucket} to move them there. */
+  public void startAttachments(
+      Machine machine,
+      AttachmentDisk disk,
+      @Nullable ObjectBucket bucket,
+      Scheduler blockingScheduler) {
+    AttachmentService service =
+        new AttachmentService(
+            machine,
+            new AttachmentAccess(groups, policy, maintenance.context.storage()),
+            disk,
+            bucket,
+            blockingScheduler);
+    policy.setAttachments(service);
+    service.startMaintenance();
+  }
+
   public void setHeadObserver(HeadObserver observer) {
     groups.setHeadObserver(observer);
   }
@@ -171,6 +193,7 @@ public final class HostService implements MeterBinder {
     requests.bindTo(registry);
     releases.bindTo(registry);
     push.bindTo(registry);
+    policy.getAttachments().ifPresent(service -> service.bindTo(registry));
     FunctionCounter.builder("dundb.engine.loads", groups, HostedGroups::getEngineStartCount)
         .description("Times that a group needed more than its head record")
         .register(registry);
@@ -205,6 +228,13 @@ public final class HostService implements MeterBinder {
           ? push.acceptStream(stream, openingMessage)
           : requests.acceptOtherStream(
               WorkClass.RECONNECT, () -> push.acceptStream(stream, openingMessage));
+    }
+
+    AttachmentService attachments = policy.getAttachments().orElse(null);
+    if (attachments != null && openingMessage.startsWith(AttachmentChannel.HEADER)) {
+      return requests.acceptOtherStream(
+          fromHost ? WorkClass.REPAIR : WorkClass.RECONNECT,
+          () -> attachments.acceptStream(stream, openingMessage));
     }
     return callServer.acceptStream(stream, openingMessage);
   }

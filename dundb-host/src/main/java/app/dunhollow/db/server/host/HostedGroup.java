@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -193,6 +194,31 @@ final class HostedGroup implements ReplicaListener {
       // The group is closed, erased or unreadable.
       return null;
     }
+  }
+
+  /**
+   * Passes the result of {@code readHead} to {@code callback}, or if there is none that of {@code
+   * readEngine}. Returns false if the group is closed. Any thread.
+   */
+  <T> boolean tryInspect(
+      Function<GroupHead, @Nullable T> readHead,
+      Function<Replica, T> readEngine,
+      Consumer<T> callback) {
+    return tryExecute(
+        () ->
+            dispatchEvent(
+                () -> {
+                  GroupHead loaded = head.findValidHead();
+                  T result = loaded == null ? null : readHead.apply(loaded);
+                  if (result != null) {
+                    callback.accept(result);
+                  }
+                  return result != null;
+                },
+                () -> {
+                  callback.accept(readEngine.apply(replica));
+                  replica.requestPass();
+                }));
   }
 
   /** Acts on a change of the host's policy. Any thread. */

@@ -28,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +58,7 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     /** This host stores the group, and the group's records do not name it as a host. */
     default void onNotOwned(GroupId groupId) {}
 
-    /** A commit has changed the checkpoints of the group. Any thread. */
+    /** A commit has changed the checkpoints or the deletion of the group. Any thread. */
     default void onCheckpointsChanged(GroupId groupId) {}
   }
 
@@ -153,6 +154,16 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
         return;
       }
     }
+  }
+
+  /** See {@link HostedGroup#tryInspect}. */
+  <T> boolean tryInspect(
+      GroupId groupId,
+      Function<GroupHead, @Nullable T> readHead,
+      Function<Replica, T> readEngine,
+      Consumer<T> callback) {
+    return IntStream.range(0, MAX_LOOKUP_COUNT)
+        .anyMatch(unused -> getGroup(groupId).tryInspect(readHead, readEngine, callback));
   }
 
   void recordEngineStart() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HostedStore implements GroupStore {
   private static final int MAX_PREFETCH_COUNT = 128;
+  private static final ByteString DELETION_KEY = RecordType.DELETION.createKey();
   private static final ByteString CHECKPOINTS_KEY = RecordType.CHECKPOINTS.createKey();
 
   private final GroupStore store;
@@ -222,7 +223,7 @@ final class HostedStore implements GroupStore {
   }
 
   private void reportCheckpoints(SortedMap<ByteString, ByteString> changes) {
-    if (changes.containsKey(CHECKPOINTS_KEY)) {
+    if (changes.containsKey(CHECKPOINTS_KEY) || changes.containsKey(DELETION_KEY)) {
       onCheckpointsChanged.run();
     }
   }

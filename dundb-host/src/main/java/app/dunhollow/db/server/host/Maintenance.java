@@ -3,6 +3,7 @@ package app.dunhollow.db.server.host;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.Machine;
+import app.dunhollow.db.server.attachment.AttachmentService;
 import app.dunhollow.db.server.proto.FleetResponse;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,7 +67,13 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
                 && !context.storage().hasRecentWriteFailure()
             ? 0
             : 1,
-        context.policy().getPendingGroupCount() + scrubber.getCorruptGroupCount());
+        context.policy().getPendingGroupCount()
+            + scrubber.getCorruptGroupCount()
+            + context
+                .policy()
+                .getAttachments()
+                .map(AttachmentService::getPendingRepairCount)
+                .orElse(0));
   }
 
   @Override
@@ -74,6 +81,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     expectComparisons(List.of(peer));
     refresher.refreshGradually();
     publisher.requestScan(List.of(peer));
+    context.policy().getAttachments().ifPresent(service -> service.handlePeerReturn(peer));
   }
 
   @Override
@@ -93,6 +101,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
     expectComparisons(context.peers().listReachablePeers());
     refresher.refreshGradually();
     index.startLoad();
+    context.policy().getAttachments().ifPresent(AttachmentService::handleHostListChange);
     publisher.requestScan(context.peers().listReachablePeers());
   }
 
@@ -126,11 +135,13 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   @Override
   public void onCheckpointsChanged(GroupId groupId) {
     context.executor().execute(() -> reviews.scheduleReview(groupId));
+    context.policy().getAttachments().ifPresent(service -> service.reviewGroup(groupId));
   }
 
   @Override
   public void onNotOwned(GroupId groupId) {
     context.executor().execute(() -> repairQueue.addHandover(groupId));
+    context.policy().getAttachments().ifPresent(service -> service.handleNotOwned(groupId));
   }
 
   private void expectComparisons(List<MachineId> peers) {

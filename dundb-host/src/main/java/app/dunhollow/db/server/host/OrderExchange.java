@@ -98,6 +98,7 @@ final class OrderExchange {
       // A device learns of the refusal or of the new quota when it dials again.
       context.groups().closeDeviceStreams(groupId);
       accessListener.accept(groupId);
+      context.policy().getAttachments().ifPresent(service -> service.reviewGroup(groupId));
       eraseIfDeleted(groupId);
     }
   }

@@ -58,7 +58,7 @@ public final class ApiClient {
    * Sends a request, and throws {@link UncheckedIOException} if no response arrives.
    *
    * @param path starts with {@code /v1}
-   * @param body becomes JSON
+   * @param body becomes JSON, unless it is a {@link HttpRequest.BodyPublisher}
    * @param serverWait how long the request asks the server to wait, which extends the timeout
    */
   public <T> HttpResponse<T> exchangeRequest(
@@ -71,11 +71,17 @@ public final class ApiClient {
       HttpRequest.BodyPublisher publisher =
           body == null
               ? HttpRequest.BodyPublishers.noBody()
-              : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body));
+              : body instanceof HttpRequest.BodyPublisher bytes
+                  ? bytes
+                  : HttpRequest.BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body));
       HttpRequest request =
           HttpRequest.newBuilder(URI.create(baseUrl + path))
               .header("Authorization", "Bearer " + apiToken)
-              .header("Content-Type", "application/json")
+              .header(
+                  "Content-Type",
+                  body instanceof HttpRequest.BodyPublisher
+                      ? "application/octet-stream"
+                      : "application/json")
               .method(method, publisher)
               .timeout(serverWait.plus(requestTimeout))
               .build();

@@ -75,6 +75,11 @@ final class ApiDispatcher implements RequestHandler {
   }
 
   @Override
+  public boolean streamsBody(HttpRequest head) {
+    return AttachmentRoutes.isUpload(head);
+  }
+
+  @Override
   public Response createErrorResponse(Throwable failure) {
     return Responses.createError(Futures.unwrapFailure(failure), null);
   }
@@ -107,6 +112,7 @@ final class ApiDispatcher implements RequestHandler {
         route,
         path,
         url.parameters(),
+        head.headers(),
         body,
         pools.getExecutor(route.pool()),
         pools.getExecutor(WorkerPools.Kind.STREAM),

@@ -4,6 +4,7 @@ import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.server.node.json.JsonObject;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ record ApiRequest(
     Router.Route route,
     List<String> path,
     Map<String, List<String>> queryParameters,
+    HttpHeaders headers,
     InputStream body,
     Executor executor,
     Executor streamExecutor,

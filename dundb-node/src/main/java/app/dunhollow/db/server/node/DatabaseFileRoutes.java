@@ -7,16 +7,11 @@ import static app.dunhollow.db.server.node.WorkerPools.Kind.WRITE;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.InvalidRequestException;
-import app.dunhollow.db.server.node.http.BodyStream;
 import app.dunhollow.db.server.node.http.Response;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /**
  * Routes that import and export SQLite files. The file is the body of the request or the response,
@@ -50,11 +45,12 @@ final class DatabaseFileRoutes {
       request.getGroup().exportDatabase(database.getFile());
       long byteCount = Files.size(database.getFile());
       // The open file stays readable after its deletion.
-      FileStream content =
-          new FileStream(Files.newInputStream(database.getFile()), request.executor());
-      // Without chunks, only the length tells a client that the body is complete.
-      return Response.ofStream("application/vnd.sqlite3", new byte[0], content)
-          .setHeader("Content-Length", Long.toString(byteCount));
+      return Response.ofStream(
+          HttpResponseStatus.OK,
+          "application/vnd.sqlite3",
+          new InputBodyStream(
+              Files.newInputStream(database.getFile()), CHUNK_BYTES, request.executor()),
+          byteCount);
     }
   }
 
@@ -71,30 +67,6 @@ final class DatabaseFileRoutes {
     @Override
     public void close() {
       Directories.deleteTree(directory);
-    }
-  }
-
-  private record FileStream(InputStream input, Executor executor) implements BodyStream {
-    @Override
-    public CompletableFuture<byte[]> readChunk() {
-      return CompletableFuture.supplyAsync(
-          () -> {
-            try {
-              return input.readNBytes(CHUNK_BYTES);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          },
-          executor);
-    }
-
-    @Override
-    public void close() {
-      try {
-        input.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
     }
   }
 }

@@ -68,7 +68,8 @@ final class Responses {
 
   private static HttpResponseStatus getHttpStatus(ErrorCode code) {
     return switch (code) {
-      case NOT_YET_SYNCED, BUSY -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+      case ATTACHMENT_ERASED -> HttpResponseStatus.GONE;
+      case NOT_YET_SYNCED, BUSY, ATTACHMENT_UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
       case INVALID_REQUEST, INVALID_SQL, UNSUPPORTED_SCHEMA, INVALID_INVITATION ->
           HttpResponseStatus.BAD_REQUEST;
       case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;

@@ -47,6 +47,7 @@ final class Router {
     MembershipRoutes.addRoutes(router);
     EventRoutes.addRoutes(router);
     DatabaseFileRoutes.addRoutes(router);
+    AttachmentRoutes.addRoutes(router);
     DeviceRoutes.addRoutes(router);
     AccountRoutes.addRoutes(router);
     return router;

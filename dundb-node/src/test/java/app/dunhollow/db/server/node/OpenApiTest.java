@@ -46,6 +46,7 @@ class OpenApiTest extends ApiFixture {
     groupPath = "/v1/groups/" + created.path("group_id").asText();
     checkSqlOperations();
     checkStreamOperations();
+    checkAttachmentOperations();
     String memberId = checkInvitationOperations();
     checkDeviceOperations();
     checkMemberOperations(memberId, created.path("recovery_key").asText());
@@ -136,6 +137,19 @@ class OpenApiTest extends ApiFixture {
         null);
     assertThat(callOperation("GET", "/v1/groups", null).findValuesAsText("name"))
         .containsExactly("Crew");
+  }
+
+  private void checkAttachmentOperations() throws Exception {
+    String path = groupPath + "/attachments";
+    JsonNode added = JSON.readTree(openOperation("POST", path, "photo", "application/json"));
+    document.checkSuccess(recordOperation("POST", path), null, 201, added);
+    String itemPath = path + "/" + added.path("attachment").asText();
+    assertThat(openOperation("GET", itemPath, null, "application/octet-stream"))
+        .hasContent("photo");
+    assertThat(callOperation("GET", itemPath + "/status", null))
+        .hasToString("{\"size\":5,\"local_bytes\":5,\"unsent_bytes\":5,\"replicated\":false}");
+    callOperation("POST", itemPath + "/prefetch", null);
+    assertThat(callOperation("GET", path, null).path("unreplicated_count").asInt()).isEqualTo(1);
   }
 
   private String checkInvitationOperations() throws Exception {

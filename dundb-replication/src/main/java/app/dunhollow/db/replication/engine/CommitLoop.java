@@ -471,6 +471,9 @@ final class CommitLoop {
       publishedMembershipVersion = membershipVersion;
       listener.onMembershipChanged();
     }
+    if (hostPolicy == null) {
+      listener.onDevicePassFinished();
+    }
     if (revocationsSent != null && !currentEngine.durability.hasUnsentRevocation()) {
       revocationsSent.complete(null);
       revocationsSent = null;

@@ -488,6 +488,10 @@ public final class Replica {
     return loop.getEngine().getState().getGate();
   }
 
+  public ReplicaState getState() {
+    return loop.getEngine().getState();
+  }
+
   public KeyRing getKeyRing() {
     return loop.getEngine().getState().getKeyRing();
   }

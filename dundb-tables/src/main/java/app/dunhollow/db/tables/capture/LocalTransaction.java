@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.attachment.AttachmentId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -396,6 +397,11 @@ public final class LocalTransaction {
     return pendingChanges.getUpdatedAuthors();
   }
 
+  /** After {@link #finish}: returns the attachments whose references this transaction writes. */
+  public Set<AttachmentId> listAttachments() {
+    return encoder.listAttachments(store.getGroupId());
+  }
+
   /** Returns whether a new definition calls a function that feature level 1 lacks. */
   public boolean definesPositionCall() {
     return schema.getChanges().stream()
@@ -514,7 +520,7 @@ public final class LocalTransaction {
     } else {
       CatalogTable table = triggers.getTable(event.subject());
       recorder.getStack().checkChange(table, event.operation());
-      pendingChanges.stageEvent(statement, table, event);
+      pendingChanges.stageEvent(statement, table, event, store.getGroupId());
       if (event.operation() == ChangeRecorder.INSERTED
           ? statement.kind() == ParsedStatement.Kind.INSERT
           : event.operation() == ChangeRecorder.UPDATED && statement.replacesColumns()) {

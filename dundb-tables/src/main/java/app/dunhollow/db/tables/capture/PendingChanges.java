@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.merge.MigrationBacklog;
@@ -73,8 +74,12 @@ final class PendingChanges {
   /**
    * Holds {@code event} until its statement ends. Throws if the transaction would exceed a limit.
    */
-  void stageEvent(ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event) {
+  void stageEvent(
+      ParsedStatement statement, CatalogTable table, ChangeRecorder.Event event, GroupId groupId) {
     RowEvent rowEvent = RowEvent.parse(statement, table, event);
+    if (table.hasAttachments()) {
+      rowEvent.checkAttachments(groupId);
+    }
     // An upsert reports the key of such a row too.
     if (statement.kind() != ParsedStatement.Kind.INSERT && isEmptyUpdate(rowEvent)) {
       return;

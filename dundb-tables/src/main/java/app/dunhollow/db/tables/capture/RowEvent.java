@@ -2,6 +2,8 @@ package app.dunhollow.db.tables.capture;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.attachment.AttachmentReference;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.RowKeys;
@@ -76,6 +78,23 @@ record RowEvent(
       rowEvent.checkCounters();
     }
     return rowEvent;
+  }
+
+  void checkAttachments(GroupId groupId) {
+    for (int index = 0; index < table.getValueColumns().size(); index++) {
+      Column column = table.getValueColumns().get(index);
+      if (column.isAttachment()
+          && (operation == ChangeRecorder.INSERTED || hasChanged(index))
+          && values.get(index) != null
+          && AttachmentReference.tryParse(groupId, values.get(index)) == null) {
+        throw new ConstraintViolationException(
+            "Column "
+                + table.getName()
+                + "."
+                + column.name()
+                + " needs NULL or the reference of an attachment of this group");
+      }
+    }
   }
 
   private void checkCounters() {

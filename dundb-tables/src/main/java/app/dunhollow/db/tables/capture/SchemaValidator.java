@@ -52,6 +52,9 @@ final class SchemaValidator {
       table.columns().forEach(column -> checkExpressions(table.name(), column));
       checkSharedChecks(table);
       for (Column key : table.listKeyColumns()) {
+        if (key.isAttachment()) {
+          throw createRefusal(table.name(), key, "an attachment cannot be part of the primary key");
+        }
         if (key.isCounter()) {
           throw createRefusal(table.name(), key, "a counter cannot be part of the primary key");
         }
@@ -189,6 +192,11 @@ final class SchemaValidator {
         && List.of(Names.normalize(column.type()).split("\\W", -1)).contains("counter")) {
       throw createRefusal(
           tableName, column, "its type is " + column.type() + ", expected INTEGER COUNTER");
+    }
+    if (!column.isAttachment()
+        && List.of(Names.normalize(column.type()).split("\\W", -1)).contains("attachment")) {
+      throw createRefusal(
+          tableName, column, "its type is " + column.type() + ", expected TEXT ATTACHMENT");
     }
     if (column.isCounter()
         && !(column.constantDefault()

@@ -1,6 +1,9 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.core.attachment.AttachmentId;
+import app.dunhollow.db.core.attachment.AttachmentReference;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.tables.Limits;
@@ -16,8 +19,10 @@ import app.dunhollow.db.tables.storage.TransactionManifest;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,6 +43,7 @@ public final class PayloadEncoder {
   private final Map<Version, Integer> versions = new HashMap<>();
   private final TransactionManifest manifest;
   private List<SchemaChange> dependencies = List.of();
+  private final List<String> attachmentCandidates = new ArrayList<>(0);
   private int rowCount;
   private long valueCount;
 
@@ -60,6 +66,18 @@ public final class PayloadEncoder {
     return 2L * rowCount > Limits.MAX_COMMIT_ROWS
         || 2L * writer.getSize() > Limits.MAX_COMMIT_BYTES
         || 2 * valueCount > Limits.MAX_COMMIT_VALUES;
+  }
+
+  /** Returns the attachments of {@code groupId} that a written value refers to. */
+  public Set<AttachmentId> listAttachments(GroupId groupId) {
+    Set<AttachmentId> ids = new LinkedHashSet<>(0);
+    for (String candidate : attachmentCandidates) {
+      AttachmentReference reference = AttachmentReference.tryParse(groupId, candidate);
+      if (reference != null) {
+        ids.add(reference.id());
+      }
+    }
+    return ids;
   }
 
   /** Returns the tables of the added rows. */
@@ -91,9 +109,11 @@ public final class PayloadEncoder {
     int tableCount = tableIds.size();
     int columnCount = columns.size();
     int versionCount = versions.size();
+    int candidateCount = attachmentCandidates.size();
     Runnable restoreManifest = manifest.markState();
     return () -> {
       restoreManifest.run();
+      attachmentCandidates.subList(candidateCount, attachmentCandidates.size()).clear();
       writer.truncate(byteCount);
       rowCount = initialRowCount;
       valueCount = initialValueCount;
@@ -219,6 +239,9 @@ public final class PayloadEncoder {
     }
     writer.writeValue(value);
     valueCount++;
+    if (value instanceof String text && text.startsWith(AttachmentReference.PREFIX)) {
+      attachmentCandidates.add(text);
+    }
   }
 
   private void writeVersion(Version version) {

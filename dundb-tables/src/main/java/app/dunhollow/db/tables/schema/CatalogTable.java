@@ -34,6 +34,7 @@ public final class CatalogTable {
   private final List<TableConstraint> checks;
   private final ColumnHistory columnHistory;
   private final boolean hasCounters;
+  private final boolean hasAttachments;
   private final List<Column> storedColumns;
   private final Map<String, GeneratedColumn> generatedColumns;
 
@@ -76,6 +77,7 @@ public final class CatalogTable {
         column -> column.isGenerated() || definition.keyIds().contains(column.id()));
     this.columnHistory = columnHistory;
     hasCounters = valueColumns.stream().anyMatch(Column::isCounter);
+    hasAttachments = valueColumns.stream().anyMatch(Column::isAttachment);
     storedColumns = new ArrayList<>();
     for (Column column : valueColumns) {
       storedColumns.add(column.withId(columnHistory.getStoredId(column.id())));
@@ -201,6 +203,10 @@ public final class CatalogTable {
       droppedColumns = columns;
     }
     return columns;
+  }
+
+  public boolean hasAttachments() {
+    return hasAttachments;
   }
 
   public boolean hasCounters() {

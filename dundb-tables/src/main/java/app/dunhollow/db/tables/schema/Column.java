@@ -125,6 +125,11 @@ public record Column(
     return type.equalsIgnoreCase(COUNTER_TYPE);
   }
 
+  /** Returns whether this column holds only NULL and references to attachments. */
+  public boolean isAttachment() {
+    return type.equalsIgnoreCase("TEXT ATTACHMENT");
+  }
+
   /** Returns whether this key column can hold {@code value}. */
   public boolean acceptsKey(@Nullable Object value) {
     return type.isEmpty()

@@ -38,6 +38,7 @@ public final class MultiplexedStream implements PeerStream {
   private long id;
   private long receivedBytes;
   private State state = State.OPENING;
+  private boolean bulk;
   private boolean openFrameDue;
   private boolean closeRequested;
   private boolean writableEventDue;
@@ -152,6 +153,13 @@ public final class MultiplexedStream implements PeerStream {
   }
 
   @Override
+  public void markBulk() {
+    synchronized (peer) {
+      bulk = true;
+    }
+  }
+
+  @Override
   public void markAuthorized() {
     synchronized (peer) {
       receiveWindow.markAuthorized();
@@ -205,6 +213,10 @@ public final class MultiplexedStream implements PeerStream {
                 event.accept(listener);
               }
             });
+  }
+
+  boolean isBulk() {
+    return bulk;
   }
 
   long getId() {

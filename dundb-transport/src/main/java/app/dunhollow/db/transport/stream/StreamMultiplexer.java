@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamMultiplexer implements SegmentSource {
   private static final int MAX_STREAM_COUNT = 100_000;
   private static final int MAX_UNSENT_REFUSAL_COUNT = 1_024;
+  private static final int BULK_SHARE_DIVISOR = 16;
 
   /** The tag and length of a frame within a segment. */
   private static final int FRAME_HEADER_BYTES = 3;
@@ -35,6 +36,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private final Set<MultiplexedStream> readyStreams = new LinkedHashSet<>(4);
   private final Queue<Long> closedStreamIds = new ArrayDeque<>(0);
   private long nextStreamId;
+  private int deferredFrameCount;
   private long lookaheadBytes;
   private @Nullable Object publicAddressKey;
   private long roundTripMicros;
@@ -258,7 +260,7 @@ public final class StreamMultiplexer implements SegmentSource {
     if (closedId != null) {
       return StreamFrame.newBuilder().setStreamId(closedId).setClose(true).build();
     }
-    MultiplexedStream stream = readyStreams.iterator().next();
+    MultiplexedStream stream = selectStream();
     readyStreams.remove(stream);
     StreamFrame frame = stream.pollFrame(maxBytes);
     if (frame.getClose()) {
@@ -267,6 +269,19 @@ public final class StreamMultiplexer implements SegmentSource {
       readyStreams.add(stream);
     }
     return frame;
+  }
+
+  /** Bulk streams get one frame in {@link #BULK_SHARE_DIVISOR} while another stream has data. */
+  private MultiplexedStream selectStream() {
+    MultiplexedStream first = readyStreams.iterator().next();
+    if (first.isBulk() && ++deferredFrameCount % BULK_SHARE_DIVISOR != 0) {
+      for (MultiplexedStream stream : readyStreams) {
+        if (!stream.isBulk()) {
+          return stream;
+        }
+      }
+    }
+    return first;
   }
 
   private void receiveFrame(StreamFrame frame) throws ProtocolException {

@@ -37,6 +37,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     RESERVING,
     /** Buffers the body. */
     RECEIVING,
+    /** Passes the body to its running handler. */
+    STREAMING,
     /** Waits for the response, or writes it. */
     RESPONDING,
     /** Skips the body of a refused request; a reset would hide the response from the client. */
@@ -48,6 +50,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     final HttpRequest head;
     final CompletableFuture<Void> finished = new CompletableFuture<>();
     RequestBody body = new RequestBody();
+    @Nullable StreamedBody streamedBody;
+    boolean awaitsContinue;
     long reservedBytes;
     boolean keepAlive;
 
@@ -83,6 +87,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     inbound.clear();
     if (current != null) {
       budget.releaseBytes(takeReservation(current));
+      if (current.streamedBody != null) {
+        current.streamedBody.abort();
+      }
       current.finished.complete(null);
     }
   }
@@ -90,7 +97,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     // An authenticated idle connection stays: closing it would race with the client's next write.
-    boolean awaitsInput = state == State.RECEIVING || state == State.DISCARDING || !authenticated;
+    boolean awaitsInput =
+        state == State.RECEIVING
+            || state == State.DISCARDING
+            || (state == State.STREAMING && !isStreamFull())
+            || !authenticated;
     if (event instanceof IdleStateEvent && awaitsInput) {
       ResponseWriter.closeChannel(channel);
     }
@@ -106,6 +117,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     while (!inbound.isEmpty()
         && channel.isActive()
         && state != State.RESERVING
+        && !isStreamFull()
         && state != State.RESPONDING) {
       HttpObject message = inbound.remove();
       try {
@@ -118,12 +130,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     channel.config().setAutoRead(inbound.isEmpty());
   }
 
+  private boolean isStreamFull() {
+    return state == State.STREAMING
+        && requireNonNull(requireNonNull(current).streamedBody).isFull();
+  }
+
   private void processMessage(HttpObject message) {
     if (message instanceof HttpRequest head) {
       current = new Exchange(head);
     }
     Exchange exchange = requireNonNull(current);
-    if (message.decoderResult().isFailure()) {
+    if (message.decoderResult().isFailure() && state == State.STREAMING) {
+      ResponseWriter.closeChannel(channel);
+    } else if (message.decoderResult().isFailure()) {
       exchange.keepAlive = false;
       Exception failure =
           new InvalidRequestException("The request is not valid HTTP/1.1, or its head is too long");
@@ -140,6 +159,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.head);
     Response refusal = handler.authenticateRequest(exchange.head);
     authenticated = refusal == null;
+    if (refusal == null && handler.streamsBody(exchange.head)) {
+      exchange.awaitsContinue = expectsContinue;
+      startStreaming(exchange);
+      return;
+    }
     if (refusal == null && declaredBytes > HttpServer.MAX_BODY_BYTES) {
       refusal = createSizeRefusal(declaredBytes);
     }
@@ -150,11 +174,41 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     state = State.RECEIVING;
     if (expectsContinue) {
-      channel
-          .writeAndFlush(
-              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
-          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+      sendContinue();
     }
+  }
+
+  private void sendContinue() {
+    channel
+        .writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  /** The handler can refuse the request before a client that expects 100 sends its body. */
+  private void startStreaming(Exchange exchange) {
+    state = State.STREAMING;
+    Runnable resumeStreaming =
+        () -> {
+          if (exchange.awaitsContinue) {
+            exchange.awaitsContinue = false;
+            sendContinue();
+          }
+          processInbound();
+        };
+    StreamedBody body = new StreamedBody(() -> channel.eventLoop().execute(resumeStreaming));
+    exchange.streamedBody = body;
+    handler
+        .handleRequest(exchange.head, body, exchange.finished)
+        .exceptionally(handler::createErrorResponse)
+        .thenAcceptAsync(
+            response -> {
+              exchange.keepAlive &= body.hasEnded() || !exchange.awaitsContinue;
+              boolean discards = !body.hasEnded() && !exchange.awaitsContinue;
+              sendResponse(exchange, response, discards ? State.DISCARDING : State.IDLE);
+            },
+            channel.eventLoop())
+        .exceptionally(this::abortConnection);
   }
 
   private void receiveContent(Exchange exchange, HttpContent content) {
@@ -163,6 +217,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       if (last) {
         enterState(exchange, State.IDLE);
       }
+      return;
+    }
+    if (state == State.STREAMING) {
+      requireNonNull(exchange.streamedBody).appendContent(content.content(), last);
+      state = last ? State.RESPONDING : state;
       return;
     }
     exchange.body.appendContent(content.content());

@@ -12,8 +12,13 @@ public interface RequestHandler {
    */
   @Nullable Response authenticateRequest(HttpRequest head);
 
+  /** Returns whether the handler reads the body while it arrives, and limits its size itself. */
+  default boolean streamsBody(HttpRequest head) {
+    return false;
+  }
+
   /**
-   * Starts to serve a complete request.
+   * Starts to serve a request, which is complete unless {@link #streamsBody} holds.
    *
    * @param finished completes when the response has been sent or the client has disconnected
    */

@@ -33,6 +33,14 @@ public final class Response {
     return response;
   }
 
+  /** Returns a response whose body is the {@code byteCount} bytes of {@code stream}. */
+  public static Response ofStream(
+      HttpResponseStatus status, String contentType, BodyStream stream, long byteCount) {
+    Response response = of(status, contentType, new byte[0]);
+    response.stream = stream;
+    return response.setHeader("Content-Length", Long.toString(byteCount));
+  }
+
   public Response setHeader(String name, String value) {
     headers.set(name, value);
     return this;

@@ -29,7 +29,7 @@ final class ResponseWriter {
     HttpUtil.setKeepAlive(head, keepAlive);
     if (response.stream == null) {
       HttpUtil.setContentLength(head, response.content.length);
-    } else {
+    } else if (!HttpUtil.isContentLengthSet(head)) {
       HttpUtil.setTransferEncodingChunked(head, chunked);
     }
     channel.write(head).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);

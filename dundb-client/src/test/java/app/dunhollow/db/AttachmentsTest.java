@@ -1,0 +1,242 @@
+package app.dunhollow.db;
+
+import static app.dunhollow.db.TestDevices.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.error.ConstraintViolationException;
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Attachments in a group without hosts. */
+@Timeout(180)
+class AttachmentsTest {
+  private static final List<String> SCHEMA =
+      List.of("CREATE TABLE photos (id TEXT PRIMARY KEY, photo TEXT ATTACHMENT)");
+  private static final byte[] PHOTO = createContent(300_000);
+
+  @TempDir Path directory;
+  @RegisterExtension final TestDevices devices = new TestDevices(() -> directory);
+  private Group founder;
+
+  @BeforeEach
+  void foundGroup() {
+    founder =
+        devices
+            .openDevice("founder", builder -> builder.attachmentCacheBytes(0))
+            .createGroup("Home", SCHEMA);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 65_535, 65_536, 65_537, 131_072})
+  void everySizeAndRangeReadsBack(int size) throws IOException {
+    byte[] content = createContent(size);
+    String reference = addPhoto(founder, content);
+    Group joiner = devices.joinGroup("joiner", founder.createInvitation());
+
+    Random random = new Random(size);
+    for (Group group : List.of(founder, joiner)) {
+      for (int count = 0; count < 10; count++) {
+        int start = random.nextInt(size + 1);
+        int length = random.nextInt(size + 2);
+        try (InputStream range =
+            group.getAttachments().openAttachment(reference, start, length, TIMEOUT)) {
+          assertThat(range.readAllBytes())
+              .isEqualTo(Arrays.copyOfRange(content, start, Math.min(size, start + length)));
+        }
+      }
+      assertThat(readAll(group, reference)).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void replicatedMeansThatAnotherWriterHasTheBytes() throws IOException {
+    String reference = addPhoto(founder, PHOTO);
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    assertThat(readAll(reader, reference)).isEqualTo(PHOTO);
+    assertThatThrownBy(() -> addPhoto(reader, PHOTO)).isInstanceOf(PermissionDeniedException.class);
+    assertThat(founder.getAttachments().getUsage().unreplicatedCount()).isEqualTo(1);
+
+    Group writer = devices.joinGroup("writer", founder.createInvitation());
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    assertThat(writer.getAttachments().getStatus(reference).localBytes()).isEqualTo(PHOTO.length);
+    assertThat(founder.getAttachments().getStatus(reference).localBytes()).isEqualTo(PHOTO.length);
+  }
+
+  @Test
+  void lastHolderHandsOverBeforeItLeaves() throws Exception {
+    Group author = devices.joinGroup("author", founder.createInvitation());
+    String reference = addPhoto(author, PHOTO);
+    assertThat(author.whenReplicated()).succeedsWithin(TIMEOUT);
+    Group heir = devices.joinGroup("heir", founder.createInvitation());
+    founder.changeRole(heir.getStatus().memberId(), Role.ADMIN);
+    devices.getDevice("author").close();
+
+    founder.leave();
+    devices.getDevice("founder").close();
+    assertThat(readAll(heir, reference)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void removalOfTheHolderCausesAnotherCopy() throws Exception {
+    Group holder = devices.joinGroup("holder", founder.createInvitation());
+    String reference = addPhoto(founder, PHOTO);
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    Group next = devices.joinGroup("next", founder.createInvitation());
+
+    founder.removeMember(holder.getStatus().memberId());
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    assertThat(next.getAttachments().getStatus(reference).localBytes()).isEqualTo(PHOTO.length);
+  }
+
+  @Test
+  void readIsRetryableWhileNoPeerHasTheBytes() throws Exception {
+    String reference = addPhoto(founder, PHOTO);
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    devices.getDevice("founder").close();
+
+    assertThatThrownBy(
+            () -> reader.getAttachments().openAttachment(reference, 0, 1, Duration.ofMillis(300)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_UNAVAILABLE)
+        .hasFieldOrPropertyWithValue("retryable", true);
+    CompletableFuture<Void> prefetch = reader.getAttachments().prefetchAttachment(reference);
+    devices.restartDevice("founder");
+    assertThat(prefetch).succeedsWithin(TIMEOUT);
+    devices.getDevice("founder").close();
+    assertThat(readAll(reader, reference)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void closeOfTheDeviceEndsAWaitingRead() throws Exception {
+    String reference = addPhoto(founder, PHOTO);
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    devices.getDevice("founder").close();
+    CompletableFuture<Void> prefetch = reader.getAttachments().prefetchAttachment(reference);
+    CompletableFuture<InputStream> read =
+        CompletableFuture.supplyAsync(
+            () -> reader.getAttachments().openAttachment(reference, 0, 1, Duration.ofDays(1)));
+
+    devices.getDevice("reader").close();
+    assertThat(read).failsWithin(TIMEOUT).withThrowableOfType(ExecutionException.class);
+    assertThat(prefetch).failsWithin(TIMEOUT).withThrowableOfType(ExecutionException.class);
+  }
+
+  @Test
+  void columnRefusesAllButReferencesOfItsGroup() throws IOException {
+    String reference = addPhoto(founder, PHOTO);
+    Group other = devices.getDevice("founder").createGroup("Other", SCHEMA);
+
+    for (Object value : List.of("photo.jpg", 5, reference, reference.substring(1))) {
+      assertThatThrownBy(() -> other.execute("INSERT INTO photos VALUES ('a', ?)", value))
+          .isInstanceOf(ConstraintViolationException.class)
+          .hasMessageContaining("photos.photo");
+    }
+    assertThatThrownBy(() -> readAll(other, reference)).isInstanceOf(InvalidRequestException.class);
+    for (String definition :
+        List.of("id TEXT ATTACHMENT PRIMARY KEY", "id TEXT PRIMARY KEY, a BLOB ATTACHMENT")) {
+      assertThatThrownBy(() -> other.execute("CREATE TABLE t (" + definition + ")"))
+          .isInstanceOf(UnsupportedSchemaException.class);
+    }
+  }
+
+  @Test
+  void failedOrForgottenContentLeavesNoFile() throws IOException {
+    InputStream failing =
+        new SequenceInputStream(
+            new ByteArrayInputStream(PHOTO),
+            new InputStream() {
+              @Override
+              public int read() throws IOException {
+                throw new IOException("camera unplugged");
+              }
+
+              @Override
+              public int read(byte[] target, int offset, int length) throws IOException {
+                return read();
+              }
+            });
+    assertThatThrownBy(() -> founder.getAttachments().addAttachment(failing))
+        .hasMessage("camera unplugged");
+    assertThat(listFiles()).isEmpty();
+
+    addPhoto(founder, PHOTO);
+    assertThat(listFiles().stream().mapToLong(file -> file.toFile().length()).sum())
+        .isBetween(300_000L, 301_000L);
+    founder.forget(true);
+    assertThat(listFiles()).isEmpty();
+  }
+
+  @Test
+  void attachmentCanBeAddedInsideATransaction() throws IOException {
+    founder.runTransaction(
+        transaction -> {
+          try {
+            transaction.execute(
+                "INSERT INTO photos VALUES ('a', ?)",
+                founder.getAttachments().addAttachment(new ByteArrayInputStream(PHOTO)));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+
+    Group restarted = devices.restartDevice("founder");
+    assertThat(restarted.getStatus().featureLevel()).isEqualTo(2);
+    String reference =
+        (String) TestDevices.queryColumn(restarted, "SELECT photo FROM photos").get(0);
+    assertThat(readAll(restarted, reference)).isEqualTo(PHOTO);
+  }
+
+  private List<Path> listFiles() throws IOException {
+    try (Stream<Path> files = Files.walk(devices.getDirectory("founder").resolve("attachments"))) {
+      return files.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private static byte[] createContent(int size) {
+    byte[] content = new byte[size];
+    new Random(size).nextBytes(content);
+    return content;
+  }
+
+  private static String addPhoto(Group group, byte[] content) throws IOException {
+    String reference = group.getAttachments().addAttachment(new ByteArrayInputStream(content));
+    group.execute("INSERT INTO photos VALUES (uuid(), ?)", reference);
+    return reference;
+  }
+
+  private static byte[] readAll(Group group, String reference) throws IOException {
+    try (InputStream content =
+        group.getAttachments().openAttachment(reference, 0, Long.MAX_VALUE, TIMEOUT)) {
+      return content.readAllBytes();
+    }
+  }
+}

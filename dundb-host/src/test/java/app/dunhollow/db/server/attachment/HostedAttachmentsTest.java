@@ -1,0 +1,209 @@
+package app.dunhollow.db.server.attachment;
+
+import static app.dunhollow.db.server.attachment.LocalFleet.TIMEOUT;
+import static app.dunhollow.db.server.attachment.LocalFleet.addPhoto;
+import static app.dunhollow.db.server.attachment.LocalFleet.createContent;
+import static app.dunhollow.db.server.attachment.LocalFleet.readAll;
+import static app.dunhollow.db.server.attachment.LocalFleet.waitUntil;
+import static app.dunhollow.db.server.attachment.LocalFleet.waitUntilReplicated;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import app.dunhollow.db.AttachmentStatus;
+import app.dunhollow.db.Attachments;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.core.files.Directories;
+import app.dunhollow.db.error.ErrorCode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class HostedAttachmentsTest {
+  private static final byte[] PHOTO = createContent(700_000);
+
+  @TempDir Path directory;
+  private LocalFleet fleet;
+
+  @BeforeEach
+  void startFleet() throws IOException {
+    fleet = new LocalFleet(directory, null);
+  }
+
+  @AfterEach
+  void stopFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void joinerGetsOnlyTheRangesThatItReads() throws Exception {
+    Group founder = fleet.foundGroup();
+    String reference = addPhoto(founder, "a", PHOTO);
+    waitUntilReplicated(founder);
+    assertThat(fleet.countHostCopies()).isGreaterThanOrEqualTo(2);
+    Group joiner = fleet.joinGroup("joiner", founder, builder -> builder);
+    fleet.closeDevice("founder");
+    assertThat(joiner.getAttachments().getStatus(reference))
+        .isEqualTo(new AttachmentStatus(PHOTO.length, 0, 0, true));
+
+    try (InputStream range =
+        joiner.getAttachments().openAttachment(reference, 200_000, 10, TIMEOUT)) {
+      assertThat(range.readAllBytes()).isEqualTo(Arrays.copyOfRange(PHOTO, 200_000, 200_010));
+    }
+    assertThat(joiner.getAttachments().getStatus(reference).localBytes()).isEqualTo(65_536);
+    assertThat(readAll(joiner, reference)).isEqualTo(PHOTO);
+    assertThat(joiner.getStatus().replicated()).isTrue();
+  }
+
+  @Test
+  void replicatedNeedsAMajorityAndTheUploadSurvivesARestart() throws Exception {
+    Group founder = fleet.foundGroup();
+    waitUntilReplicated(founder);
+    fleet.stopHost(1);
+    fleet.stopHost(2);
+    String reference = founder.getAttachments().addAttachment(new ByteArrayInputStream(PHOTO));
+    waitUntil(() -> fleet.countHostCopies() == 1);
+    assertThat(founder.awaitReplicated(Duration.ofSeconds(1)).replicated()).isFalse();
+    assertThatThrownBy(() -> founder.forget(false))
+        .hasMessageContaining("last copy of 1 attachments");
+
+    Group restarted =
+        fleet.openDevice("founder", builder -> builder.attachmentCacheBytes(0)).getGroups().get(0);
+    assertThat(restarted.getStatus().replicated()).isFalse();
+    restarted.execute("INSERT INTO photos VALUES ('a', ?)", reference);
+    assertThat(readAll(restarted, reference)).isEqualTo(PHOTO);
+    fleet.startHost(1);
+    waitUntilReplicated(restarted);
+    assertThat(fleet.countHostCopies()).isEqualTo(2);
+    waitUntil(() -> fleet.listContentFiles("founder").isEmpty());
+
+    fleet.startHost(2);
+    waitUntil(() -> fleet.countHostCopies() == 3);
+    assertThat(readAll(restarted, reference)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void cacheKeepsTheMostRecentlyUsed() throws Exception {
+    Group founder = fleet.foundGroup();
+    List<String> references = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      references.add(addPhoto(founder, "p" + index, PHOTO));
+    }
+    waitUntilReplicated(founder);
+    Attachments joiner =
+        fleet
+            .joinGroup("joiner", founder, builder -> builder.attachmentCacheBytes(1_500_000))
+            .getAttachments();
+    assertThat(joiner.prefetchAttachment(references.get(0))).succeedsWithin(TIMEOUT);
+    assertThat(joiner.prefetchAttachment(references.get(1))).succeedsWithin(TIMEOUT);
+    // File times can be a few milliseconds behind the clock.
+    Thread.sleep(50);
+    joiner.openAttachment(references.get(0)).close();
+    assertThat(joiner.prefetchAttachment(references.get(2))).succeedsWithin(TIMEOUT);
+
+    waitUntil(() -> joiner.getUsage().localBytes() < 1_500_000);
+    assertThat(references)
+        .map(reference -> joiner.getStatus(reference).localBytes())
+        .containsExactly(700_000L, 0L, 700_000L);
+  }
+
+  @Test
+  void erasedHostIsRefilledAndADrainedOneHandsOver() throws Exception {
+    Group founder = fleet.foundGroup();
+    String reference = addPhoto(founder, "a", PHOTO);
+    waitUntil(() -> fleet.countHostCopies() == 3);
+    waitUntilReplicated(founder);
+    fleet.stopHost(1);
+    Directories.deleteTree(fleet.getDirectory("host-1"));
+    fleet.startHost(1);
+    waitUntil(() -> fleet.listContentFiles("host-1").size() == 1);
+
+    fleet.drainFirstHost();
+    waitUntil(() -> fleet.listContentFiles("host-0").isEmpty());
+    assertThat(fleet.listContentFiles("host-3")).hasSize(1);
+    assertThat(readAll(fleet.joinGroup("joiner", founder, builder -> builder), reference))
+        .isEqualTo(PHOTO);
+  }
+
+  @Test
+  void damagedSegmentsAreNeverReturnedAndAreRepaired() throws Exception {
+    Group founder = fleet.foundGroup();
+    String reference = addPhoto(founder, "a", PHOTO);
+    waitUntil(() -> fleet.countHostCopies() == 3);
+    waitUntilReplicated(founder);
+    byte[] stored = Files.readAllBytes(fleet.listContentFiles("founder").get(0));
+    List<String> names = List.of("founder", "host-0", "host-1", "host-2");
+    for (String name : names) {
+      byte[] damaged = stored.clone();
+      damaged[100_000 + 70_000 * names.indexOf(name)] ^= 1;
+      Files.write(fleet.listContentFiles(name).get(0), damaged);
+    }
+
+    assertThat(readAll(fleet.joinGroup("joiner", founder, builder -> builder), reference))
+        .isEqualTo(PHOTO);
+    assertThat(readAll(founder, reference)).isEqualTo(PHOTO);
+    assertThat(Files.readAllBytes(fleet.listContentFiles("founder").get(0))).isEqualTo(stored);
+    waitUntil(() -> fleet.countHostCopies() == 3);
+  }
+
+  @Test
+  void attachmentBeyondTheQuotaBlocksNoRowAndEndsWithItsOwn() throws Exception {
+    fleet.setQuotaBytes(1_000_000);
+    Group founder = fleet.foundGroup();
+    addPhoto(founder, "fits", PHOTO);
+    waitUntilReplicated(founder);
+    String reference = addPhoto(founder, "exceeds", PHOTO);
+    waitUntil(() -> founder.getStatus().lastError() != null);
+    assertThat(founder.getStatus().lastError().code()).isEqualTo("QUOTA_EXCEEDED");
+    assertThat(founder.execute("INSERT INTO photos VALUES ('text', NULL)").whenReplicated())
+        .succeedsWithin(TIMEOUT);
+    assertThat(founder.getStatus().replicated()).isFalse();
+    assertThat(founder.getAttachments().getStatus(reference).replicated()).isFalse();
+
+    founder.execute("DELETE FROM photos WHERE id = 'exceeds'");
+    waitUntilReplicated(founder);
+    assertThat(founder.getStatus().lastError()).isNull();
+  }
+
+  @Test
+  void removedMemberCannotFetchAndItsAttachmentsStay() throws Exception {
+    Group founder = fleet.foundGroup();
+    Group member = fleet.joinGroup("member", founder, builder -> builder);
+    String own = addPhoto(member, "own", PHOTO);
+    String other = addPhoto(founder, "other", PHOTO);
+    waitUntilReplicated(member);
+    founder.removeMember(member.getStatus().memberId());
+    waitUntilReplicated(founder);
+    waitUntil(() -> member.getStatus().state() == GroupState.REMOVED);
+
+    assertThatThrownBy(
+            () -> member.getAttachments().openAttachment(other, 0, 1, Duration.ofSeconds(1)))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_UNAVAILABLE);
+    fleet.closeDevice("member");
+    assertThat(readAll(founder, own)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void deletionOfTheGroupErasesEveryCopy() throws Exception {
+    Group founder = fleet.foundGroup();
+    String reference = addPhoto(founder, "a", PHOTO);
+    waitUntil(() -> fleet.countHostCopies() == 3);
+    founder.delete();
+
+    waitUntil(() -> fleet.countHostCopies() == 0 && fleet.listContentFiles("founder").isEmpty());
+    assertThatThrownBy(() -> readAll(founder, reference))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_ERASED);
+  }
+}

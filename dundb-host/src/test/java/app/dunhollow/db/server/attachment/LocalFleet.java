@@ -1,0 +1,182 @@
+package app.dunhollow.db.server.attachment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.Device;
+import app.dunhollow.db.DeviceBuilder;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.GroupStatus;
+import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.FleetHost;
+import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.host.Host;
+import app.dunhollow.db.server.host.HostOptions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts and devices in this process, on loopback sockets and real disks. */
+final class LocalFleet implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final List<String> SCHEMA =
+      List.of("CREATE TABLE photos (id TEXT PRIMARY KEY, photo TEXT ATTACHMENT)");
+
+  private final Random random = new Random(1);
+  private final Identity operator = Identity.generate(random);
+  private final Path root;
+  private final List<Identity> keys = new ArrayList<>();
+  private final List<FleetHost> listedHosts = new ArrayList<>();
+  private final Map<Integer, Host> hosts = new TreeMap<>();
+  private final Map<String, Device> devices = new TreeMap<>();
+  private final @Nullable ObjectBucket bucket;
+  private HostList hostList;
+  private long quotaBytes = FleetCredential.DEFAULT_QUOTA_BYTES;
+
+  LocalFleet(Path root, @Nullable ObjectBucket bucket) throws IOException {
+    this.root = root;
+    this.bucket = bucket;
+    for (int index = 0; index < 4; index++) {
+      keys.add(Identity.generate(random));
+      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+        Address address = Address.parse("127.0.0.1:" + socket.getLocalPort());
+        listedHosts.add(
+            new FleetHost(
+                "host-" + index, new Endpoint(keys.get(index).getId(), List.of(address))));
+      }
+    }
+    hostList = HostList.create(operator, 1, listedHosts.subList(0, 3), List.of());
+    IntStream.range(0, 3).forEach(this::startHost);
+  }
+
+  static byte[] createContent(int size) {
+    byte[] content = new byte[size];
+    new Random(size).nextBytes(content);
+    return content;
+  }
+
+  static String addPhoto(Group group, String id, byte[] content) throws IOException {
+    String reference = group.getAttachments().addAttachment(new ByteArrayInputStream(content));
+    group.execute("INSERT INTO photos VALUES (?, ?)", id, reference);
+    return reference;
+  }
+
+  static byte[] readAll(Group group, String reference) throws IOException {
+    try (InputStream content =
+        group.getAttachments().openAttachment(reference, 0, Long.MAX_VALUE, TIMEOUT)) {
+      return content.readAllBytes();
+    }
+  }
+
+  static void waitUntilReplicated(Group group) {
+    GroupStatus status = group.awaitReplicated(TIMEOUT);
+    assertThat(status.replicated()).as("replicated in %s", status).isTrue();
+  }
+
+  static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(deadlineNanos - System.nanoTime())
+          .as("nanoseconds until the timeout")
+          .isPositive();
+      Thread.sleep(20);
+    }
+  }
+
+  void setQuotaBytes(long byteCount) {
+    quotaBytes = byteCount;
+  }
+
+  Path getDirectory(String name) {
+    return root.resolve(name);
+  }
+
+  /** Returns the complete attachments in the data directory {@code name}. */
+  List<Path> listContentFiles(String name) {
+    List<Path> files = new ArrayList<>();
+    for (java.io.File group : listFiles(getDirectory(name).resolve("attachments").toFile())) {
+      listFiles(group).stream()
+          .filter(file -> file.getName().matches("[0-9a-f]+"))
+          .forEach(file -> files.add(file.toPath()));
+    }
+    return files;
+  }
+
+  int countHostCopies() {
+    return IntStream.range(0, keys.size())
+        .map(index -> listContentFiles("host-" + index).size())
+        .sum();
+  }
+
+  void startHost(int index) {
+    hosts.put(
+        index,
+        new Host(
+            new HostOptions(keys.get(index), hostList, getDirectory("host-" + index), null, null),
+            bucket));
+  }
+
+  void stopHost(int index) {
+    hosts.remove(index).close();
+  }
+
+  /** Starts host 3 with a list in which it replaces host 0. */
+  void drainFirstHost() {
+    hostList = HostList.create(operator, 2, listedHosts.subList(1, 4), List.of());
+    startHost(3);
+  }
+
+  Device openDevice(String name, UnaryOperator<DeviceBuilder> configure) {
+    closeDevice(name);
+    String credential = FleetCredential.create(operator, hostList, quotaBytes, random).encode();
+    devices.put(
+        name,
+        configure.apply(Device.builder(getDirectory(name)).fleetCredential(credential)).open());
+    return devices.get(name);
+  }
+
+  void closeDevice(String name) {
+    if (devices.containsKey(name)) {
+      devices.remove(name).close();
+    }
+  }
+
+  /** Founds a group on the device "founder", and waits until it can have attachments. */
+  Group foundGroup() throws InterruptedException {
+    Group group = openDevice("founder", builder -> builder).createGroup("Home", SCHEMA);
+    waitUntil(() -> group.getStatus().featureLevel() == 2);
+    return group;
+  }
+
+  Group joinGroup(String name, Group inviter, UnaryOperator<DeviceBuilder> configure) {
+    Group group = openDevice(name, configure).joinGroup(inviter.createInvitation().text());
+    assertThat(group.whenWritable()).succeedsWithin(TIMEOUT);
+    return group;
+  }
+
+  @Override
+  public void close() {
+    devices.values().forEach(Device::close);
+    hosts.values().forEach(Host::close);
+  }
+
+  private static List<java.io.File> listFiles(java.io.File directory) {
+    java.io.File[] files = directory.listFiles();
+    return files == null ? List.of() : List.of(files);
+  }
+}

@@ -1,0 +1,492 @@
+package app.dunhollow.db.replication.attachment;
+
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.core.attachment.AttachmentId;
+import app.dunhollow.db.core.attachment.AttachmentReference;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.PeerStream;
+import app.dunhollow.db.core.net.StreamListener;
+import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.SerialExecutor;
+import app.dunhollow.db.error.StorageException;
+import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.proto.AttachmentClaim;
+import app.dunhollow.db.replication.proto.AttachmentMessage;
+import app.dunhollow.db.replication.proto.AttachmentReceipt.Outcome;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The attachments of one open group on a device. Thread-safe.
+ *
+ * <p>An attachment is <b>pending</b> while a peer has yet to confirm this device's claim, or while
+ * this writer has it and knows no present holder. The group is not replicated meanwhile.
+ */
+public final class GroupAttachments {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupAttachments.class);
+
+  /** Without a session, a read dials this many members in each round. */
+  private static final int MAX_DIALED_MEMBER_COUNT = 4;
+
+  /** The hosts have had about three seconds after this many rounds. */
+  private static final int HOST_ROUND_COUNT = 6;
+
+  private static final long REVIEW_DELAY_MILLIS = 500;
+
+  /** The group's tables and status. */
+  public interface Owner {
+    /** Returns the attachments that committed rows refer to, or null if they cannot be read now. */
+    @Nullable Set<AttachmentId> listReferencedIds();
+
+    /** {@link #isReplicated} or {@link #findError} may have changed. */
+    void onStatusChanged();
+  }
+
+  private final AttachmentContext context;
+  private final AttachmentIndex index;
+  private final AttachmentCache cache;
+  private final Owner owner;
+  private final AttachmentUploader uploader;
+  private final AttachmentFetcher fetcher;
+  private final AttachmentServer server;
+  private final Set<AttachmentId> pendingIds = new ConcurrentSkipListSet<>();
+
+  /** The attachments whose holders must confirm them again. */
+  private final Set<AttachmentId> doubtedIds = ConcurrentHashMap.newKeySet();
+
+  private final AtomicBoolean updateQueued = new AtomicBoolean();
+  private final AtomicInteger handoverCount = new AtomicInteger();
+  private volatile @Nullable GroupView view;
+  private volatile boolean closed;
+
+  /** Confined to the executor, like the next ones. */
+  private final List<Runnable> viewWaiters = new ArrayList<>(0);
+
+  private @Nullable GroupView appliedView;
+  private @Nullable MachineId latestSource;
+  private boolean reviewQueued;
+
+  public GroupAttachments(
+      GroupId groupId, AttachmentCache cache, Environment environment, Owner owner) {
+    this.cache = cache;
+    this.owner = owner;
+    index = cache.getIndex(groupId);
+    context =
+        new AttachmentContext(
+            groupId,
+            cache.getDisk(),
+            index,
+            index::openFile,
+            () -> requireNonNull(view).sweepRule(),
+            new SerialExecutor(environment.scheduler()),
+            environment.clock(),
+            () -> requireNonNull(view).network());
+    uploader = new AttachmentUploader(context, this);
+    fetcher = new AttachmentFetcher(context, new Sources());
+    server = new AttachmentServer(context, new Serving());
+    index.setListener(this::handleEntryChange);
+    index.setPinned(pendingIds::contains);
+    updatePendingIds();
+  }
+
+  /** Call on the replica's executor, once it has a founding record and after each change. */
+  public void setView(GroupView newView) {
+    GroupView previous = view;
+    view = newView;
+    if (previous == null
+        || previous.isWriter() != newView.isWriter()
+        || previous.isDeleted() != newView.isDeleted()
+        || previous.fleet() != newView.fleet()
+        || !previous.writers().equals(newView.writers())) {
+      updatePendingIds();
+    }
+    requestUpdate();
+  }
+
+  /** Stores {@code content} as a draft, on the calling thread. */
+  public AttachmentReference addAttachment(InputStream content, Random random) throws IOException {
+    return AttachmentWriter.writeAttachment(context.disk(), index, content, random);
+  }
+
+  /** Durably records, before it is flushed, that an own commit writes references to {@code ids}. */
+  public void recordCommit(Collection<AttachmentId> ids, MachineId author, long sequence) {
+    List<AttachmentClaim> claims =
+        List.of(AttachmentEntry.createClaim(AttachmentEntry.getFingerprint(author), sequence));
+    for (AttachmentId id : ids) {
+      index.updateMarkers(
+          id,
+          entry ->
+              entry
+                  .withClaims(claims)
+                  .withMarker(AttachmentEntry.UNCONFIRMED)
+                  .withoutMarkers(AttachmentEntry.DRAFT)
+                  .withoutMarkers(AttachmentEntry.UNUSED));
+    }
+    index.syncNames();
+  }
+
+  /** See {@link AttachmentFetcher#openReader}. Pass the result to {@link #closeReader}. */
+  public AttachmentFetcher.Reader openReader(AttachmentId id, int endIndex, long timeoutMillis) {
+    AttachmentFetcher.Reader reader = fetcher.openReader(id, endIndex, timeoutMillis, false);
+    index.recordUse(id, context.clock().getWallMillis());
+    return reader;
+  }
+
+  /** Like {@link #openReader}, for a whole attachment that pauses while another reader waits. */
+  public AttachmentFetcher.Reader openPrefetch(AttachmentId id, long timeoutMillis) {
+    return fetcher.openReader(id, id.getSegmentCount(), timeoutMillis, true);
+  }
+
+  public void closeReader(AttachmentFetcher.Reader reader) {
+    reader.close();
+    cache.requestEviction();
+  }
+
+  public boolean isReplicated() {
+    return pendingIds.isEmpty();
+  }
+
+  public boolean isPending(AttachmentId id) {
+    return pendingIds.contains(id);
+  }
+
+  public List<AttachmentId> listPendingIds() {
+    return new ArrayList<>(pendingIds);
+  }
+
+  /** Returns why an attachment is not being replicated, or null. */
+  public @Nullable ReplicaError findError() {
+    return isReplicated() ? null : uploader.getError();
+  }
+
+  public long countUnsentBytes(AttachmentId id) {
+    AttachmentEntry entry = index.getEntry(id);
+    GroupView present = view;
+    return isPending(id) && entry.isComplete() && (present == null || !present.hasHolder(entry))
+        ? id.getSize() - uploader.getSentBytes(id)
+        : 0;
+  }
+
+  /** Returns whether the group has no other machine that could need an attachment. */
+  public boolean isAlone() {
+    GroupView present = view;
+    return present != null && !present.hasHosts() && present.devices().isEmpty();
+  }
+
+  public AttachmentIndex getIndex() {
+    return index;
+  }
+
+  /** Returns whether the group could close without interrupting anything. */
+  public boolean isIdle() {
+    return isReplicated() && server.isIdle() && !index.hasOpenFile() && !updateQueued.get();
+  }
+
+  public StreamListener acceptStream(PeerStream stream, AttachmentMessage opening) {
+    return server.acceptStream(stream, opening);
+  }
+
+  /** Offers every stored attachment again, because the peers have lost confirmed commits. */
+  public void doubtHolders() {
+    for (AttachmentEntry entry : index.listEntries()) {
+      if (entry.isComplete()) {
+        doubtedIds.add(entry.id());
+      }
+    }
+    updatePendingIds();
+  }
+
+  /**
+   * Prepares the departure of this device, which is safe once {@link #isReplicated} holds. Without
+   * hosts, another writer must confirm each attachment now, and until the result is cancelled this
+   * device confirms none.
+   */
+  public Cancellable beginHandover() {
+    handoverCount.incrementAndGet();
+    GroupView present = view;
+    if (present != null && !present.hasHosts()) {
+      doubtHolders();
+    }
+    context.executor().execute(uploader::retryNow);
+    requestUpdate();
+    return handoverCount::decrementAndGet;
+  }
+
+  /** Call after a change of rows, which may have released an attachment that a host refuses. */
+  public void handleRowChange() {
+    if (!isReplicated()) {
+      context.executor().execute(this::reviewRefusals);
+    }
+  }
+
+  public void close() {
+    closed = true;
+    index.setListener(entry -> {});
+    fetcher.close();
+    context
+        .executor()
+        .execute(
+            () -> {
+              uploader.close();
+              server.close();
+            });
+  }
+
+  @Nullable GroupView getView() {
+    return view;
+  }
+
+  void requestUpdate() {
+    if (updateQueued.compareAndSet(false, true)) {
+      context.executor().execute(this::runUpdate);
+    }
+  }
+
+  /** {@code target} has stored {@code offered}, or else has erased it for good. */
+  void recordConfirmation(AttachmentEntry offered, MachineId target, boolean stored) {
+    String marker =
+        stored ? requireNonNull(view).createHolderMarker(target) : AttachmentEntry.UNUSED;
+    doubtedIds.remove(offered.id());
+    AttachmentEntry updated =
+        index.updateMarkers(
+            offered.id(),
+            entry -> {
+              AttachmentEntry confirmed = entry.withoutMarkers(AttachmentEntry.RECEIVER);
+              if (!entry.listClaims().equals(offered.listClaims())) {
+                return confirmed;
+              }
+              confirmed = confirmed.withoutMarkers(AttachmentEntry.UNCONFIRMED);
+              return entry.content() == AttachmentEntry.Content.NONE
+                      && !entry.hasMarker(AttachmentEntry.ERASED)
+                  ? AttachmentEntry.createEmpty(entry.id())
+                  : confirmed.withMarker(marker);
+            });
+    synchronized (index) {
+      handleEntryChange(index.getEntry(updated.id()));
+    }
+    cache.requestEviction();
+  }
+
+  /** Stops offering the refused attachments that no row refers to, after a short delay. */
+  void reviewRefusals() {
+    if (reviewQueued || uploader.listRefused().isEmpty()) {
+      return;
+    }
+    reviewQueued = true;
+    context
+        .executor()
+        .schedule(
+            REVIEW_DELAY_MILLIS,
+            () -> {
+              reviewQueued = false;
+              List<AttachmentEntry> refused = uploader.listRefused();
+              Set<AttachmentId> referenced =
+                  closed || refused.isEmpty() ? null : owner.listReferencedIds();
+              if (referenced != null) {
+                refused.removeIf(entry -> referenced.contains(entry.id()));
+                refused.forEach(this::markUnused);
+              }
+            });
+  }
+
+  private void markUnused(AttachmentEntry refused) {
+    index.updateMarkers(
+        refused.id(),
+        entry ->
+            entry.listClaims().equals(refused.listClaims())
+                ? entry
+                    .withoutMarkers(AttachmentEntry.UNCONFIRMED)
+                    .withMarker(AttachmentEntry.UNUSED)
+                : entry);
+  }
+
+  private void updatePendingIds() {
+    synchronized (index) {
+      index.listEntries().forEach(this::handleEntryChange);
+    }
+  }
+
+  /** Runs under the index's monitor. */
+  private void handleEntryChange(AttachmentEntry entry) {
+    boolean pending = needsUpload(entry);
+    if (pending
+        ? pendingIds.add(entry.id()) || entry.hasMarker(AttachmentEntry.UNCONFIRMED)
+        : pendingIds.remove(entry.id())) {
+      requestUpdate();
+    }
+  }
+
+  private boolean needsUpload(AttachmentEntry entry) {
+    GroupView present = view;
+    if (present != null && present.isDeleted()) {
+      return false;
+    }
+    return entry.hasMarker(AttachmentEntry.UNCONFIRMED)
+        || (entry.isComplete()
+            && !entry.hasMarker(AttachmentEntry.UNUSED)
+            && (present == null
+                || (present.isWriter()
+                    && (doubtedIds.contains(entry.id()) || !present.hasHolder(entry)))));
+  }
+
+  private void runUpdate() {
+    updateQueued.set(false);
+    GroupView present = view;
+    if (closed || present == null) {
+      return;
+    }
+    try {
+      if (!present.equals(appliedView)) {
+        applyView(present);
+      }
+      uploader.offerPending(present);
+    } catch (StorageException e) {
+      LOG.warn(
+          "Cannot update the attachments: groupId={}, cause={}", context.groupId(), e.toString());
+      context.executor().schedule(AttachmentUploader.MAX_RETRY_MILLIS, this::requestUpdate);
+    }
+    owner.onStatusChanged();
+  }
+
+  private void applyView(GroupView present) {
+    GroupView previous = appliedView;
+    server.closeStreams(
+        peer -> previous != null && (present.isDeleted() || !present.devices().containsKey(peer)));
+    if (present.isErased()) {
+      index.eraseAll();
+    } else if (previous == null
+        || !previous.sweepRule().getSweep().equals(present.sweepRule().getSweep())) {
+      present.sweepRule().applyTo(index, present.sweptAtMillis());
+    }
+    if (previous == null || !previous.connected().containsAll(present.connected())) {
+      uploader.retryNow();
+    }
+    appliedView = present;
+    viewWaiters.forEach(Runnable::run);
+    viewWaiters.clear();
+  }
+
+  private final class Sources implements SourcePolicy {
+    @Override
+    public List<Endpoint> listSources(int round) {
+      GroupView present = view;
+      if (present == null || present.isDeleted()) {
+        return List.of();
+      }
+      List<Endpoint> sources =
+          new ArrayList<>(present.hasHosts() ? present.listTargets() : List.of());
+      boolean needsMembers =
+          round >= HOST_ROUND_COUNT || present.connected().stream().noneMatch(present::isHost);
+      List<Endpoint> unconnected = new ArrayList<>();
+      for (Endpoint device : present.listDevices(present.devices().keySet())) {
+        (present.connected().contains(device.id()) ? sources : unconnected).add(device);
+      }
+      if (needsMembers && !unconnected.isEmpty()) {
+        Collections.rotate(unconnected, -round * MAX_DIALED_MEMBER_COUNT);
+        sources.addAll(
+            unconnected.subList(0, Math.min(unconnected.size(), MAX_DIALED_MEMBER_COUNT)));
+      }
+      sources.sort(
+          Comparator.comparing((Endpoint source) -> !present.connected().contains(source.id()))
+              .thenComparing(source -> !present.isHost(source.id()))
+              .thenComparing(source -> !source.id().equals(latestSource)));
+      return sources;
+    }
+
+    @Override
+    public boolean isErased(
+        AttachmentId id, Set<MachineId> erasedPeers, Set<MachineId> absentPeers) {
+      GroupView present = view;
+      if (present == null) {
+        return false;
+      }
+      if (present.hasHosts()) {
+        return 2 * erasedPeers.stream().filter(present::isHost).count() > present.hosts().size();
+      }
+      // Any writer can be the holder of an attachment that an offline edit has revived.
+      return (!erasedPeers.isEmpty() || index.getEntry(id).hasMarker(AttachmentEntry.ERASED))
+          && present.writers().stream()
+              .allMatch(writer -> erasedPeers.contains(writer) || absentPeers.contains(writer));
+    }
+
+    @Override
+    public void onSourceFound(AttachmentId id, MachineId peer) {
+      latestSource = peer;
+      GroupView present = requireNonNull(view);
+      if (present.isHost(peer) || present.writers().contains(peer)) {
+        index.updateMarkers(id, entry -> entry.withMarker(present.createHolderMarker(peer)));
+      }
+    }
+  }
+
+  private final class Serving implements ServingPolicy {
+    @Override
+    public void checkPeer(MachineId peer, boolean uploads, Consumer<Permission> callback) {
+      GroupView present = appliedView;
+      if (present == null) {
+        viewWaiters.add(() -> checkPeer(peer, uploads, callback));
+      } else if (present.isDeleted() || !present.devices().containsKey(peer)) {
+        callback.accept(Permission.NONE);
+      } else {
+        callback.accept(
+            new Permission(
+                true, canHold() && present.uploaders().contains(peer), Long.MAX_VALUE, false));
+      }
+    }
+
+    @Override
+    public boolean mayServe(AttachmentId id) {
+      return !requireNonNull(view).hasHosts()
+          || !uploader.isUploading(id)
+          || requireNonNull(view).hasHolder(index.getEntry(id));
+    }
+
+    @Override
+    public void confirmOffer(
+        MachineId peer,
+        Permission permission,
+        AttachmentId id,
+        Outcome local,
+        Consumer<Outcome> callback) {
+      if (local == Outcome.STORED) {
+        // A device that the sender counts as a holder needs none itself while the sender remains.
+        index.updateMarkers(
+            id,
+            entry ->
+                entry
+                    .withMarker(requireNonNull(view).createHolderMarker(peer))
+                    .withoutMarkers(AttachmentEntry.UNUSED));
+      }
+      // One writer's erasure says nothing about the others, unless it covers the claim itself.
+      boolean undecided =
+          local == Outcome.ERASED
+              && requireNonNull(view).writers().size() > 1
+              && !requireNonNull(view).sweepRule().isGarbage(index.getEntry(id));
+      callback.accept(!canHold() ? Outcome.UNCONFIRMED : undecided ? Outcome.ABSENT : local);
+    }
+
+    private boolean canHold() {
+      GroupView present = requireNonNull(view);
+      return present.isWriter() && !present.hasHosts() && handoverCount.get() == 0 && !closed;
+    }
+  }
+}

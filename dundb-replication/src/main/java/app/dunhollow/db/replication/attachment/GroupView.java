@@ -1,0 +1,141 @@
+package app.dunhollow.db.replication.attachment;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.core.net.PeerNetwork;
+import app.dunhollow.db.replication.ConnectedPeer;
+import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.CheckpointState;
+import app.dunhollow.db.replication.proto.DeletionState;
+import app.dunhollow.db.replication.proto.GateRecord;
+import app.dunhollow.db.replication.state.ReplicaState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What the attachments of a device need from its replica, whose executor they must not wait for.
+ * Immutable.
+ *
+ * @param fleet the fingerprint of the operator of {@code hosts}
+ * @param devices the other present devices
+ * @param writers those of them that can write
+ * @param uploaders those of them that could ever write, since a demotion leaves their rows
+ * @param connected the peers that have a session, those that carry entries first
+ */
+public record GroupView(
+    PeerNetwork network,
+    boolean isMember,
+    boolean isWriter,
+    boolean isDeleted,
+    boolean isErased,
+    List<Endpoint> hosts,
+    long fleet,
+    Map<MachineId, Endpoint> devices,
+    Set<MachineId> writers,
+    Set<MachineId> uploaders,
+    List<MachineId> connected,
+    SweepRule sweepRule,
+    long sweptAtMillis) {
+  /** {@code state} has a founding record. */
+  public static GroupView create(ReplicaState state, List<ConnectedPeer> peers) {
+    Membership membership = state.getMembership();
+    Map<MachineId, Endpoint> devices = new LinkedHashMap<>();
+    Set<MachineId> writers = new LinkedHashSet<>();
+    Set<MachineId> uploaders = new HashSet<>();
+    for (Endpoint device : membership.getDevices()) {
+      if (!state.getMachine().hasKey(device.id())) {
+        devices.put(device.id(), device);
+        if (membership.isWriter(device.id())) {
+          writers.add(device.id());
+        }
+        if (membership.couldCommit(device.id(), false)) {
+          uploaders.add(device.id());
+        }
+      }
+    }
+    List<MachineId> connected = new ArrayList<>();
+    peers.stream()
+        .sorted(
+            Comparator.comparing((ConnectedPeer peer) -> !peer.active())
+                .thenComparing(ConnectedPeer::id))
+        .forEach(peer -> connected.add(peer.id()));
+    GroupHosting hosting = membership.getHosting();
+    CheckpointState checkpoints = state.getCheckpoints().getRecord();
+    boolean member =
+        state.getGate().getPhase() != GateRecord.Phase.REMOVED
+            && membership.getRole(state.getSelf()) != null;
+    return new GroupView(
+        state.getMachine().network(),
+        member,
+        member && membership.isWriter(state.getSelf()),
+        membership.isDeleted(),
+        state.getDeletion().getStage() == DeletionState.Stage.ERASED,
+        List.copyOf(membership.getHosts()),
+        hosting == null ? 0 : AttachmentEntry.getFingerprint(hosting.getHostList().getOperator()),
+        devices,
+        writers,
+        uploaders,
+        connected,
+        new SweepRule(checkpoints.getAttachmentSweep()),
+        checkpoints.getErasedAtMillis());
+  }
+
+  boolean hasHosts() {
+    return !hosts.isEmpty();
+  }
+
+  boolean isHost(MachineId peer) {
+    return hosts.stream().anyMatch(host -> host.id().equals(peer));
+  }
+
+  /** Returns the peers whose copy makes an attachment replicated, best first. */
+  List<Endpoint> listTargets() {
+    return hasHosts() ? sortByConnection(hosts) : listDevices(writers);
+  }
+
+  /** Returns those of {@code ids} that are connected or have an address, best first. */
+  List<Endpoint> listDevices(Set<MachineId> ids) {
+    List<Endpoint> endpoints = new ArrayList<>();
+    for (MachineId id : ids) {
+      Endpoint device = devices.get(id);
+      if (device != null && (connected.contains(id) || !device.addresses().isEmpty())) {
+        endpoints.add(device);
+      }
+    }
+    return sortByConnection(endpoints);
+  }
+
+  /** Returns the marker that records the confirmation of {@code target}. */
+  String createHolderMarker(MachineId target) {
+    return isHost(target)
+        ? AttachmentEntry.createMarker(AttachmentEntry.FLEET, fleet)
+        : AttachmentEntry.createMarker(
+            AttachmentEntry.HOLDER, AttachmentEntry.getFingerprint(target));
+  }
+
+  /** Returns whether the present hosts, or without hosts a present writer, have {@code entry}. */
+  boolean hasHolder(AttachmentEntry entry) {
+    if (hasHosts()) {
+      return entry.hasMarker(AttachmentEntry.createMarker(AttachmentEntry.FLEET, fleet));
+    }
+    List<Long> holders = entry.listNumbers(AttachmentEntry.HOLDER);
+    return writers.stream()
+        .anyMatch(writer -> holders.contains(AttachmentEntry.getFingerprint(writer)));
+  }
+
+  private List<Endpoint> sortByConnection(List<Endpoint> endpoints) {
+    List<Endpoint> sorted = new ArrayList<>(endpoints);
+    // The unsigned order puts -1 last.
+    sorted.sort(
+        Comparator.comparingLong(
+            endpoint -> Integer.toUnsignedLong(connected.indexOf(endpoint.id()))));
+    return sorted;
+  }
+}
