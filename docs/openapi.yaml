@@ -366,6 +366,8 @@ paths:
     get:
       operationId: exportGroup
       summary: Download the tables as a plain SQLite file.
+      parameters:
+        - {name: attachments, in: query, schema: {type: boolean, default: true}, description: "Whether the file holds the bytes of attachments."}
       responses:
         '200':
           description: OK

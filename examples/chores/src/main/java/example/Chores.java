@@ -7,13 +7,17 @@ import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.Subscription;
 import app.dunhollow.db.error.DunDbException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Scanner;
 
 /** A shared list of chores in the terminal. */
 public final class Chores {
-  private static final String HELP = "Commands: add TITLE, done TITLE, find WORD, invite, quit";
+  private static final String HELP = "Commands: add TITLE, done TITLE, photo FILE TITLE, save FILE TITLE, find WORD, invite, quit";
   private static final List<String> SCHEMA =
       List.of(
           """
@@ -21,7 +25,8 @@ public final class Chores {
             id TEXT PRIMARY KEY DEFAULT (uuid()),
             title TEXT NOT NULL CHECK (title <> ''),
             is_done INTEGER NOT NULL DEFAULT 0,
-            is_urgent INTEGER NOT NULL DEFAULT 0)""",
+            is_urgent INTEGER NOT NULL DEFAULT 0,
+            photo TEXT ATTACHMENT)""",
           "CREATE VIRTUAL TABLE search USING fts5(title, content=chores)");
 
   public static void main(String[] arguments) {
@@ -66,6 +71,7 @@ public final class Chores {
         """
         ALTER TABLE chores ADD COLUMN is_urgent INTEGER NOT NULL DEFAULT 0;
         UPDATE chores SET is_urgent = title LIKE '%!'""");
+    group.migrate("add-photo", "ALTER TABLE chores ADD COLUMN photo TEXT ATTACHMENT");
   }
 
   private static GroupStatus waitForJoin(Group group) {
@@ -84,6 +90,8 @@ public final class Chores {
         switch (words[0]) {
           case "add" -> group.execute("INSERT INTO chores (title, is_urgent) VALUES (?, ?)", title, title.endsWith("!"));
           case "done" -> group.execute("UPDATE chores SET is_done = 1 WHERE title = ?", title);
+          case "photo" -> attachPhoto(group, title.split("\\s+", 2));
+          case "save" -> savePhoto(group, title.split("\\s+", 2));
           case "find" -> printMatches(group, title);
           case "invite" -> System.out.println("Invitation: " + group.createInvitation().text());
           case "quit" -> {
@@ -93,7 +101,33 @@ public final class Chores {
         }
       } catch (DunDbException e) {
         System.out.println(e.getMessage());
+      } catch (IOException | InvalidPathException e) {
+        System.out.println("Cannot copy the photo: " + e);
       }
+    }
+  }
+
+  /** The row holds only the reference, so a joiner does not wait for the photo. */
+  private static void attachPhoto(Group group, String[] fileAndTitle) throws IOException {
+    String title = fileAndTitle[fileAndTitle.length - 1];
+    if (group.query("SELECT 1 FROM chores WHERE title = ?", title).rows().isEmpty()) {
+      System.out.println("No chore has this title");
+      return;
+    }
+    try (InputStream photo = Files.newInputStream(Path.of(fileAndTitle[0]))) {
+      group.execute("UPDATE chores SET photo = ? WHERE title = ?", group.getAttachments().addAttachment(photo), title);
+    }
+    System.out.println("Attached " + fileAndTitle[0]);
+  }
+
+  private static void savePhoto(Group group, String[] fileAndTitle) throws IOException {
+    QueryResult photos = group.query("SELECT photo FROM chores WHERE title = ? AND photo NOT NULL", fileAndTitle[fileAndTitle.length - 1]);
+    if (photos.rows().isEmpty()) {
+      System.out.println("No chore with this title has a photo");
+      return;
+    }
+    try (InputStream photo = group.getAttachments().openAttachment(photos.rows().get(0).getString("photo"))) {
+      System.out.println("Saved " + Files.copy(photo, Path.of(fileAndTitle[0])) + " bytes");
     }
   }
 

@@ -221,7 +221,15 @@ public interface Group {
   Attachments getAttachments();
 
   /** Writes the present tables, indexes and views to {@code sqliteFile}, which must not exist. */
-  void exportDatabase(Path sqliteFile);
+  default void exportDatabase(Path sqliteFile) {
+    exportDatabase(sqliteFile, true);
+  }
+
+  /**
+   * With {@code includesAttachments}, it downloads the missing ones into the file, and throws
+   * {@link app.dunhollow.db.error.AttachmentException} if one is unavailable.
+   */
+  void exportDatabase(Path sqliteFile, boolean includesAttachments);
 
   /** Returns the group's size and erasure. Waits up to 6 s for the answer of a connected host. */
   GroupStorage getStorage();

@@ -283,7 +283,7 @@ final class DefaultGroup implements Group {
   }
 
   @Override
-  public void exportDatabase(Path sqliteFile) {
+  public void exportDatabase(Path sqliteFile, boolean includesAttachments) {
     if (!endsWritableWait(getStatus())) {
       throw new NotYetSyncedException("Export rejected, not yet synced: groupId=" + getId());
     }
@@ -291,7 +291,10 @@ final class DefaultGroup implements Group {
         engine ->
             engine
                 .getReader()
-                .readCommitted(state -> DatabaseExporter.exportDatabase(state, sqliteFile)));
+                .readCommitted(
+                    state ->
+                        DatabaseExporter.exportDatabase(
+                            state, includesAttachments ? attachments : null, sqliteFile)));
   }
 
   @Override

@@ -122,7 +122,12 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
         engine -> {
           engine.foundGroup(founding, name, schema);
           if (importRows != null) {
-            importRows.accept(engine);
+            try {
+              importRows.accept(engine);
+            } catch (RuntimeException e) {
+              context.attachments().eraseGroup(engine.getGroupId());
+              throw e;
+            }
           }
         });
   }

@@ -1,6 +1,10 @@
 package app.dunhollow.db.tables;
 
+import app.dunhollow.db.core.attachment.AttachmentId;
 import app.dunhollow.db.core.attachment.AttachmentReference;
+import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.tables.row.RetainedRow;
+import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.Affinity;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
@@ -8,7 +12,9 @@ import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.TableStore;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class AttachmentValues {
   private AttachmentValues() {}
 
-  /** Returns the references in the visible rows of {@code store}. */
+  /** Returns the references in the visible, replicated rows of {@code store}. */
   public static Set<AttachmentReference> listReferences(TableStore store) {
     Set<AttachmentReference> references = new LinkedHashSet<>();
     for (CatalogTable table : store.getCatalog().getVisibleTables()) {
-      for (Column column : table.getValueColumns()) {
+      for (Column column : table.isLocal() ? List.<Column>of() : table.getValueColumns()) {
         if (column.affinity() == Affinity.INTEGER
             || column.affinity() == Affinity.REAL
             || column.isGenerated()) {
@@ -56,5 +62,22 @@ public final class AttachmentValues {
       }
     }
     return references;
+  }
+
+  /** Passes the attachments that {@code state} shows, or can show after a late change. */
+  public static void visitReferences(
+      GroupId groupId, RowState state, Consumer<AttachmentId> visitor) {
+    RetainedRow retained = state.isVisible() ? null : RetainedRow.find(state);
+    RowState row = retained == null ? state : state.merge(retained.createRestore(state));
+    row.base().values().values().forEach(value -> visitValue(groupId, value, visitor));
+    row.cells().values().forEach(cell -> visitValue(groupId, cell.value(), visitor));
+  }
+
+  private static void visitValue(
+      GroupId groupId, @Nullable Object value, Consumer<AttachmentId> visitor) {
+    AttachmentReference reference = AttachmentReference.tryParse(groupId, value);
+    if (reference != null) {
+      visitor.accept(reference.id());
+    }
   }
 }

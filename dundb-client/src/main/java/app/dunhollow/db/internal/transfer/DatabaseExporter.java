@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal.transfer;
 
+import app.dunhollow.db.Attachments;
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.tables.Limits;
@@ -44,13 +45,18 @@ public final class DatabaseExporter {
 
   private DatabaseExporter() {}
 
-  /** Creates {@code file}, and deletes it again after a failure. Returns {@code file}. */
-  public static Path exportDatabase(TableStore source, Path file) {
+  /**
+   * Creates {@code file}, and deletes it again after a failure. Returns {@code file}.
+   *
+   * @param attachments null to export only their references
+   */
+  public static Path exportDatabase(
+      TableStore source, @Nullable Attachments attachments, Path file) {
     try {
       PrivateFiles.createFile(file);
       try {
-        copyDatabase(source, file);
-      } catch (SQLException | RuntimeException e) {
+        copyDatabase(source, attachments, file);
+      } catch (SQLException | IOException | RuntimeException e) {
         Files.deleteIfExists(file);
         throw e;
       }
@@ -64,7 +70,8 @@ public final class DatabaseExporter {
     }
   }
 
-  private static void copyDatabase(TableStore source, Path file) throws SQLException {
+  private static void copyDatabase(TableStore source, @Nullable Attachments attachments, Path file)
+      throws SQLException, IOException {
     try (SQLiteConnection target =
         (SQLiteConnection) new SQLiteConfig().createConnection("jdbc:sqlite:" + file.toUri())) {
       target.setLimit(SQLiteLimits.SQLITE_LIMIT_COLUMN, Limits.MAX_SQLITE_COLUMNS);
@@ -87,6 +94,9 @@ public final class DatabaseExporter {
       }
       finishSchema(source, target);
       copyMigrationNames(source, target);
+      if (attachments != null) {
+        ExportedAttachments.exportAll(source, attachments, target);
+      }
       target.commit();
     }
   }

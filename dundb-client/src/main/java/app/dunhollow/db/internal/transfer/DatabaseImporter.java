@@ -52,6 +52,7 @@ public final class DatabaseImporter implements AutoCloseable {
   private final Map<String, String> definitions;
 
   private final boolean hasMigrations;
+  private final boolean hasAttachments;
 
   /**
    * Opens {@code file} read-only; throws {@link InvalidRequestException} if it is neither a
@@ -80,6 +81,7 @@ public final class DatabaseImporter implements AutoCloseable {
     source = connection;
     hasMigrations =
         definitions.values().remove("CREATE TABLE " + MIGRATIONS_TABLE + MIGRATIONS_COLUMNS);
+    hasAttachments = definitions.values().remove(ExportedAttachments.DEFINITION);
   }
 
   private static boolean isDump(Path file) throws IOException {
@@ -163,11 +165,14 @@ public final class DatabaseImporter implements AutoCloseable {
           schema.subList(start, Math.min(start + COMMIT_DEFINITION_COUNT, schema.size()));
       commitChange(engine, transaction -> transaction.importDefinitions(batch));
     }
+    Map<String, String> references =
+        hasAttachments ? ExportedAttachments.importAll(source, engine) : Map.of();
     for (CatalogTable table : engine.getReader().getCatalog().getVisibleTables()) {
       try (RowCursor rows = TableCopies.openRows(source, table)) {
         readBatches(
             table,
             rows,
+            references,
             batch -> commitChange(engine, transaction -> transaction.importRows(batch)));
       }
     }
@@ -194,7 +199,11 @@ public final class DatabaseImporter implements AutoCloseable {
     }
   }
 
-  private static void readBatches(CatalogTable table, RowCursor rows, Consumer<ImportedRows> sink) {
+  private static void readBatches(
+      CatalogTable table,
+      RowCursor rows,
+      Map<String, String> references,
+      Consumer<ImportedRows> sink) {
     List<String> columnIds = new ArrayList<>(rows.readColumnNames());
     columnIds.replaceAll(Names::normalize);
     List<Map<String, @Nullable Object>> batch = new ArrayList<>();
@@ -203,6 +212,11 @@ public final class DatabaseImporter implements AutoCloseable {
         values != null;
         values = rows.readValues()) {
       checkText(table.getName(), rows, values);
+      for (int index = 0; index < values.length && !references.isEmpty(); index++) {
+        if (values[index] instanceof String text) {
+          values[index] = references.getOrDefault(text, text);
+        }
+      }
       List<Map<String, @Nullable Object>> parts = splitRow(table, columnIds, values);
       batch.add(parts.remove(0));
       byteCount +=

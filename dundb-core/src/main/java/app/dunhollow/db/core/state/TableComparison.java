@@ -3,6 +3,7 @@ package app.dunhollow.db.core.state;
 import app.dunhollow.db.core.id.MachineId;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -37,4 +38,9 @@ public interface TableComparison {
 
   /** Reads all rows. */
   Result finish();
+
+  /** After {@link #finish}: returns the fingerprints of the checkpoint's attachments. */
+  default Set<Long> listAttachments() {
+    return Set.of();
+  }
 }

@@ -36,6 +36,7 @@ final class BucketObjects {
   }
 
   /** Uploads the complete {@code file}, verifying each segment. */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream takes no iterator.
   void putObject(AttachmentFile file, long generation) {
     AttachmentId id = file.getId();
     bucket.putObject(

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An object store that all hosts of a fleet share, with read-after-write consistency. Thread-safe.
- * Every method blocks, and throws {@link app.dunhollow.db.error.StorageException} within about ten seconds of an outage.
+ * Every method blocks, and throws {@link app.dunhollow.db.error.StorageException} within about ten
+ * seconds of an outage.
  */
 public interface ObjectBucket extends AutoCloseable {
   /**

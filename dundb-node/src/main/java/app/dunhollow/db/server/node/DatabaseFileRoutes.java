@@ -41,8 +41,12 @@ final class DatabaseFileRoutes {
   }
 
   private static Response exportDatabase(ApiRequest request) throws IOException {
+    String attachments = request.getQueryParameter("attachments");
+    if (attachments != null && !attachments.matches("true|false")) {
+      throw new InvalidRequestException("Parameter attachments is invalid, expected true or false");
+    }
     try (TemporaryDatabase database = TemporaryDatabase.create()) {
-      request.getGroup().exportDatabase(database.getFile());
+      request.getGroup().exportDatabase(database.getFile(), !"false".equals(attachments));
       long byteCount = Files.size(database.getFile());
       // The open file stays readable after its deletion.
       return Response.ofStream(

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class InspectorAssets {
   /** Forbids inline scripts, other origins, and every DOM call that parses a string as HTML. */
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
+      "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data: blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 
   private final Map<String, Supplier<Response>> assetsByName = new HashMap<>();
 
@@ -31,6 +31,7 @@ final class InspectorAssets {
         List.of(
             "inspector.js",
             "api.js",
+            "attachment-view.js",
             "dom.js",
             "group-view.js",
             "sql-view.js",

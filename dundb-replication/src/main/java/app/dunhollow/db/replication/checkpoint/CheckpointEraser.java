@@ -258,6 +258,7 @@ final class CheckpointEraser {
     if (record.getPurging()) {
       finished.setPurgedBeforeMillis(proposal.getBuiltAtMillis());
     }
+    AttachmentSweeps.addSweep(finished, proposal, coverage);
     checkpoints.saveRecord(finished);
     LOG.debug(
         "A checkpoint has replaced its commits: groupId={}, checkpointBytes={}",

@@ -318,7 +318,8 @@ final class CheckpointProposer {
       state
           .getUnsignedCommits()
           .appendNotice(
-              CheckpointNotice.newBuilder()
+              verifier
+                  .addAttachments(CheckpointNotice.newBuilder())
                   .setSnapshotId(id)
                   .setBuiltAtMillis(computeProposalMillis(snapshot))
                   .setIndependent(rules.isIndependent())

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +57,7 @@ final class CheckpointVerifier {
   private final Map<ByteString, Long> certificateDeadlines = new HashMap<>(0);
   private final Map<ByteString, Long> majorityTimes = new HashMap<>(0);
   private @Nullable ComparisonJob job;
+  private Set<Long> comparedAttachments = Set.of();
   private long retryMillis = Long.MIN_VALUE;
 
   CheckpointVerifier(
@@ -73,6 +75,11 @@ final class CheckpointVerifier {
     this.transfer = transfer;
   }
 
+  /** Adds the attachments of the latest compared snapshot to its {@code proposal}. */
+  CheckpointNotice.Builder addAttachments(CheckpointNotice.Builder proposal) {
+    return AttachmentSweeps.addList(proposal, comparedAttachments);
+  }
+
   boolean isComparing() {
     return job != null;
   }
@@ -88,7 +95,17 @@ final class CheckpointVerifier {
           && snapshot != null
           && snapshot.getObjects().listMissing().isEmpty()
           && loop.pollDeadline(retryMillis)) {
-        tryCompare(snapshot, /* checksLog= */ false, result -> recordResult(snapshot, result));
+        tryCompare(
+            snapshot,
+            /* checksLog= */ false,
+            result ->
+                recordResult(
+                    snapshot,
+                    result == TableComparison.Result.EQUAL
+                            && !AttachmentSweeps.listsAll(
+                                pending.getProposal(), comparedAttachments)
+                        ? TableComparison.Result.DIFFERENT
+                        : result));
       }
     }
   }
@@ -126,6 +143,7 @@ final class CheckpointVerifier {
             repair,
             source,
             result -> {
+              comparedAttachments = requireNonNull(job).listAttachments();
               job = null;
               listener.accept(snapshot.getObjects().isDeleted() ? null : result);
             });

@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -100,6 +101,11 @@ final class ComparisonJob {
     addCommits(SnapshotStore.computeCoverage(checkpoint, state.getLog()), /* earlier= */ false);
     addSnapshot(checkpoint, /* earlier= */ false);
     loop.execute(this::readBatch);
+  }
+
+  /** After a result: see {@link TableComparison#listAttachments}. */
+  Set<Long> listAttachments() {
+    return comparison == null ? Set.of() : comparison.listAttachments();
   }
 
   /** Ends the job without a result. */

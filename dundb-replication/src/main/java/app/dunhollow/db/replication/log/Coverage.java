@@ -1,5 +1,6 @@
 package app.dunhollow.db.replication.log;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.replication.proto.BranchPoint;
 import app.dunhollow.db.replication.proto.BranchRecord;
 import app.dunhollow.db.replication.proto.LogRecord;
@@ -9,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 
@@ -47,6 +49,29 @@ public final class Coverage {
     for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
       visitor.accept(ancestry.getLastId(branch).chain(), getSequence(branch));
     }
+  }
+
+  /**
+   * Returns, for each author of covered commits, the sequence up to which it has no other commit.
+   */
+  public Map<MachineId, Long> listCoveredPrefixes() {
+    Map<MachineId, Long> greatest = new TreeMap<>();
+    Map<MachineId, Long> limits = new HashMap<>();
+    for (int branch = 0; branch < ancestry.getBranchCount(); branch++) {
+      EntryId last = ancestry.getLastId(branch);
+      long sequence = getSequence(branch);
+      if (!last.chain().control()) {
+        greatest.merge(last.chain().author(), sequence, Math::max);
+        if (sequence < last.sequence()) {
+          limits.merge(
+              last.chain().author(),
+              Math.max(sequence, ancestry.getBranch(branch).getFirstSequence() - 1),
+              Math::min);
+        }
+      }
+    }
+    limits.forEach((author, limit) -> greatest.merge(author, limit, Math::min));
+    return greatest;
   }
 
   private void addPoint(BranchPoint start) {

@@ -28,6 +28,10 @@ public final class CheckpointStore {
   private static final int MAX_PENDING_COUNT = 8;
 
   public static final int MAX_CERTIFIER_COUNT = 8;
+
+  /** The lists of all pending proposals then take at most 13 MB of this record. */
+  public static final int MAX_ATTACHMENT_COUNT = 200_000;
+
   private static final ByteString KEY = RecordType.CHECKPOINTS.createKey();
 
   private final RecordStore store;
@@ -198,6 +202,7 @@ public final class CheckpointStore {
 
   private void addProposal(ByteString builder, CheckpointNotice notice) {
     if (notice.getSnapshotId().size() != Hashes.LENGTH
+        || notice.getAttachmentsCount() > MAX_ATTACHMENT_COUNT
         || findPending(notice.getSnapshotId()) != null) {
       return;
     }
@@ -218,7 +223,9 @@ public final class CheckpointStore {
                     .setSnapshotId(notice.getSnapshotId())
                     .setBuiltAtMillis(notice.getBuiltAtMillis())
                     .setIndependent(notice.getIndependent())
-                    .setUrgent(notice.getUrgent()))
+                    .setUrgent(notice.getUrgent())
+                    .addAllAttachments(notice.getAttachmentsList())
+                    .setOmitsAttachments(notice.getOmitsAttachments()))
             .setBuilder(builder)
             .setReceivedAtMillis(clock.getWallMillis())
             .build());

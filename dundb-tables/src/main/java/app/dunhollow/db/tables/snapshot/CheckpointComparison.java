@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.snapshot;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.state.TableComparison;
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.tables.AttachmentValues;
 import app.dunhollow.db.tables.merge.CommitPayload;
 import app.dunhollow.db.tables.merge.PayloadDecoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -39,6 +41,7 @@ final class CheckpointComparison implements TableComparison {
   private final Set<SchemaChange> knownSchema = new HashSet<>();
   private final LongStream.Builder changedRows = LongStream.builder();
   private final LongStream.Builder knownChanges = LongStream.builder();
+  private final Set<Long> attachments = new TreeSet<>();
   private long[] sortedChangedRows = new long[0];
   private @Nullable SnapshotVerifier checkpoint;
 
@@ -143,7 +146,14 @@ final class CheckpointComparison implements TableComparison {
         : Result.DIFFERENT;
   }
 
+  @Override
+  public Set<Long> listAttachments() {
+    return attachments;
+  }
+
   private void addCheckpointRow(ByteString tableId, KeyedRow row) {
+    AttachmentValues.visitReferences(
+        store.getGroupId(), row.state(), id -> attachments.add(id.getFingerprint()));
     long rowHash = hasher.hashRow(tableId, row.key());
     if (isChanged(rowHash)) {
       hasher.visitChanges(rowHash, row.state(), knownChanges);

@@ -49,6 +49,12 @@ export async function fetchResultHead(path, sql, signal) {
   return JSON.parse(`${text.slice(0, text.indexOf(rowsStart))}}`);
 }
 
+/** Returns the body of a binary response, or throws like `sendRequest`. */
+export async function fetchBlob(path) {
+  const response = await openResponse("GET", path);
+  return response.ok ? response.blob() : readResponse(response);
+}
+
 function openResponse(method, path, body, signal) {
   return fetch(`v1/${path}`, {
     method,

@@ -1,6 +1,7 @@
 // The SQL panel: writes, and one live query whose result is read page by page.
 
 import { fetchResultHead, sendRequest } from "./api.js";
+import { createAttachmentCell, isReference } from "./attachment-view.js";
 import { createElement, createTable, getElement, handleSubmit, renderIfChanged } from "./dom.js";
 import { createCell } from "./values.js";
 
@@ -54,9 +55,13 @@ function startRequest(request) {
   return request;
 }
 
+function createResultCell(value) {
+  return isReference(value) ? createAttachmentCell(groupId, value) : createCell(value);
+}
+
 function renderResult(result, summary) {
   renderIfChanged("result", result, () =>
-    result ? [createTable(result.columns, result.rows.map((row) => row.map(createCell)))] : [],
+    result ? [createTable(result.columns, result.rows.map((row) => row.map(createResultCell)))] : [],
   );
   renderIfChanged("sql-summary", summary, () => [summary]);
   getElement("paging").hidden = true;
