@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -115,14 +116,29 @@ class DecimalParameterTest extends TwoDeviceFixture {
         .isEqualTo("[[5.00]]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT ? EXCEPT SELECT amount | 0.3333333333333333 | null",
+        "SELECT amount INTERSECT SELECT ? | 0.00001 | 0.00001",
+        "SELECT amount FROM (SELECT amount FROM t UNION SELECT ?) | 0.30000000000000004 | 0.30000000000000004",
+        "SELECT group_concat(p) FROM (SELECT DISTINCT iif(id > 1, amount, ?) AS p FROM t) | 1000000000000000.5 | 1000000000000000.5"
+      })
+  void setOperationFindsAnEqualRealInAWriteToATextColumn(
+      String query, String decimal, String expectedDigits) {
+    first.execute("UPDATE t SET amount = " + decimal);
+
+    executeWrite("UPDATE t SET digits = (" + query + ")", decimal);
+
+    assertThat(query("SELECT DISTINCT digits FROM t")).isEqualTo("[[" + expectedDigits + "]]");
+  }
+
   @Test
-  @ExpectedToFail("The decimal stays text for the TEXT column, and so equals no REAL")
-  void setOperationFindsARealOf16DigitsInAWriteToATextColumn() {
-    first.execute("UPDATE t SET amount = 0.3333333333333333");
-
-    executeWrite("UPDATE t SET digits = (SELECT ? EXCEPT SELECT amount)", "0.3333333333333333");
-
-    assertThat(query("SELECT count(digits) FROM t")).isEqualTo("[[0]]");
+  @ExpectedToFail("The decimal stays text for the TEXT column, and a star hides the other value")
+  void setOperationFindsAnEqualRealOfAStarInAWriteToATextColumn() {
+    setOperationFindsAnEqualRealInAWriteToATextColumn(
+        "SELECT ? EXCEPT SELECT * FROM (SELECT amount)", "0.3333333333333333", "null");
   }
 
   @ParameterizedTest

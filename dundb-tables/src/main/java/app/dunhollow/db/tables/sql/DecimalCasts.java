@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.sql;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -106,6 +107,20 @@ final class DecimalCasts {
   /** Returns whether a decimal of {@code flow} would lose digits as a number. */
   boolean hasInexactDecimal(DecimalFlow flow) {
     return !flow.placeholders().stream().allMatch(this::isExactAsNumber);
+  }
+
+  /** Returns the placeholders of {@code flow} that stay text, although a REAL can equal them. */
+  List<Integer> listTextReals(DecimalFlow flow) {
+    List<Integer> indexes = new ArrayList<>(new TreeSet<>(flow.placeholders()));
+    indexes.removeIf(
+        index -> {
+          double real = getValue(index).doubleValue();
+          return !hasUse(index, Use.MIXED_WITH_NUMBERS)
+              || !isText(index)
+              || !Double.isFinite(real)
+              || getValue(index).compareTo(BigDecimal.valueOf(real)) != 0;
+        });
+    return indexes;
   }
 
   boolean hasTextDecimal(DecimalFlow flow) {

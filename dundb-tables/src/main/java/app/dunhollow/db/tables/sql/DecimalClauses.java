@@ -53,12 +53,16 @@ final class DecimalClauses {
   /** The result expressions of the last finished SELECT, by column index. */
   private final Map<Integer, Term> resultTerms = new HashMap<>();
 
+  /** The result expressions of all finished SELECTs, by column index. */
+  private final Map<Integer, List<Result>> allResults = new HashMap<>();
+
   /** The columns that the INSERT or the current assignment names. */
   private List<String> targetNames = List.of();
 
   private boolean isInsert;
   private String clause;
   private boolean isDistinct;
+  private boolean hasDistinctSelect;
   private boolean hasSetOperation;
   private boolean isNaturalJoin;
   private boolean hasUnknownColumns;
@@ -110,9 +114,39 @@ final class DecimalClauses {
       if (hasSetOperation) {
         casts.addRowComparison(flow);
       }
+      if (hasSetOperation || hasDistinctSelect) {
+        convertEqualReals(allResults.getOrDefault(index, List.of()), flow);
+      }
     }
     content.sources.addAll(outerScope.sources);
     return content;
+  }
+
+  /**
+   * A decimal that must stay text equals no REAL in DISTINCT or a set operation, so each equal REAL
+   * among {@code compared} becomes that text. The statement converts it to text anyway.
+   */
+  private void convertEqualReals(List<Result> compared, DecimalFlow flow) {
+    String casesSql =
+        Names.joinSql(
+            casts.listTextReals(flow),
+            "",
+            index ->
+                String.format(" WHEN ?%1$s + 0.0 THEN ?%1$s", editor.getParameterNumber(index)));
+    for (Result result : casesSql.isEmpty() ? List.<Result>of() : compared) {
+      Term term = requireNonNull(result.term());
+      if (term.flow().hasNumbers() && (endsResult(term.end()) || !result.name().isEmpty())) {
+        editor.numberAllPlaceholders();
+        boolean needsName = endsResult(term.end()) && !result.name().isEmpty();
+        parser.replaceTerm(
+            term,
+            String.format(
+                "CASE +(%1$s)%2$s ELSE %1$s END%3$s",
+                parser.terms.toSql(term),
+                casesSql,
+                needsName ? " AS " + Names.quote(result.name()) : ""));
+      }
+    }
   }
 
   private boolean startsClause(int index) {
@@ -136,6 +170,7 @@ final class DecimalClauses {
       case "SELECT", "VALUES" -> {
         parser.scope = new Scope(outerScope, parser.index);
         isDistinct = parser.peek(1).matches("DISTINCT");
+        hasDistinctSelect |= isDistinct;
         content.isQuery = true;
         queryIndex = queryIndex < 0 ? parser.index : queryIndex;
       }
@@ -259,6 +294,7 @@ final class DecimalClauses {
       } else {
         Column column = new Column(result.name(), term.flow());
         resultTerms.put(row.size(), term);
+        allResults.computeIfAbsent(row.size(), index -> new ArrayList<>()).add(result);
         row.add(column);
         parser.scope.aliases.add(column);
       }

@@ -19,6 +19,7 @@ final class StatementEditor {
   private final Map<Integer, Integer> parameterNumbers = new HashMap<>();
   private final NavigableMap<Integer, Replacement> replacements = new TreeMap<>();
   private long replacementLength;
+  private boolean numbersAllPlaceholders;
 
   StatementEditor(String sql) {
     this.sql = sql;
@@ -70,8 +71,13 @@ final class StatementEditor {
     return toSql(startIndex, endIndex, true);
   }
 
+  /** Call if a replacement names a later placeholder, which would renumber the anonymous ones. */
+  void numberAllPlaceholders() {
+    numbersAllPlaceholders = true;
+  }
+
   String toSql() {
-    return replacements.isEmpty() ? sql : toSql(0, tokens.size(), false);
+    return replacements.isEmpty() ? sql : toSql(0, tokens.size(), numbersAllPlaceholders);
   }
 
   private String toSql(int startIndex, int endIndex, boolean numbersAll) {
