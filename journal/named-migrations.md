@@ -56,6 +56,33 @@ An independent test found another: a late edit of a deleted row was not converte
 A DELETE of 50,000 rows with 50,000 children took 4.8 s, its merge 1.7 s, and a joiner's backlog 59 ms (one run in the tables module, at a load of 40). With one backlog
 entry per row, that backlog took 3.3 s. The same run first took 108 s, because any DELETE ignored the index of a foreign key column without a type.
 
+## Resets of a converted counter
+
+A reset cancels the totals that it saw, in slots that concurrent resets share. A conversion's result is one total that all runs share and recompute, so two resets cancelled different values of it:
+the counter became -10 or 20 instead of 0.
+
+| Option | Assessment |
+| --- | --- |
+| One result total per session of the source | Not built. It is exact only for a linear conversion. |
+| A reset also resets the source counter | Not built. It needs no new slots, but any other rule that reads the source, such as `level = points / 10`, would be recomputed from 0. |
+| **A reset lists what it saw of the sources, under ids that no column has** | The result then converts only the increments that no reset saw, through a chain of conversions too. The previous release ignores those ids. Each source session costs one more total. |
+
+`NamedMigrationVersionTest.incrementCountsUnlessAResetSawIt` checks three app versions against a model; 40 seeds pass. After a reset, an older version's edit of an input that is no counter no longer adds to the result.
+
+## One name with different statements
+
+A rule's id was the migration's name and the statement's index, so an app version that had moved or added a statement converted twice. Now the id says what the rule writes, one run is effective for each
+column or pair of tables, and the hash in a result's salt includes the statement. The other run's results thus look like those of outdated inputs, which the backlog already corrects.
+Preferring the run with more statements matters: otherwise the other run's second conversion of a column would follow the first run's only one.
+
+An id from the statement's text was rejected, because a corrected statement would derive new keys, and so duplicate each row that an app has edited.
+
+## OR IGNORE
+
+A CHECK is a function of one result, so the rule keeps it. A UNIQUE value of another row is not. Refusing would have excluded the common `INSERT OR IGNORE` of default rows into a table that has rows.
+So the device looks the value up before each insert, and two devices with different rows can get a `DUPLICATE`, as with any concurrent inserts. That took 10.0 s for 100,000 source rows, against 7.9 s without OR IGNORE
+(one run in the tables module, at a load of 30). For DISTINCT, a probe query asks SQLite for each result's collation.
+
 ## Cost
 
 One run of each through the Java API, on four reserved cores of a loaded machine, after a warm-up. "Plain" is the same SQL in ordinary transactions.

@@ -1,14 +1,16 @@
 # Attempts at the open losses and wrong answers
 
-These are the attempts at rows of [the known issues](../docs/known-issues.md) that did not remove the row. A name in code font is a patch in
-[prototypes/open-bugs](../prototypes/open-bugs), against commit c7a95e9b or one shortly after it. Each ran once, with the test classes of its area. "Fixes" means that the row's marked test passed.
+This lists each "Lost data", "Security" and "Wrong answer" row of [the known issues](../docs/known-issues.md), with the attempts that did not remove it. A name in code font is a patch in
+[prototypes/open-bugs](../prototypes/open-bugs). Most are against commit c7a95e9b; `caught_up_reads_two_hosts`, `inlined_view_keeps_limit` and `numbers_become_decimal_text` are against 2392375d or one shortly after it.
+Each ran once, with the test classes of its area. "Fixes" means that the row's marked test passed. An attempt that changes only one condition is marked as an experiment.
 
 ## Lost data and security
 
 | Row | Attempt | Result |
 | --- | --- | --- |
 | An UPDATE of a removed member's row | Name the insert's author, and [repeat the row](late-entries.md#a-refused-definition) | Both are built. Commits of earlier releases cannot change, and the repetition needs level 2 and has a size limit. |
-| Memory clones | End the session at a step of the wall clock | [Built](bugs/memory-clones-share-counter-total.md). Until its clock is stepped, nothing in a copy shows that it is one. |
+| A late attestation | Hosts write empty attestations | [Built](bugs/replicated-before-attestation.md). A host of 42a1f311 writes none, so the timeout remains for it. |
+| Memory clones | End the session at a step of the wall clock | [Built](bugs/memory-clones-share-counter-total.md). Until its clock is stepped, nothing in a copy shows that it is one. A snapshot merge cannot use the commits that it lacks to add the displaced increments: after a fork, `SnapshotCoverage` also counts those before the fork (found by reading). |
 | Equal assigned keys | `key_slot_per_device`: 10 bits of the offset are the device's index | Fixes it. But clones, and devices that were admitted concurrently, share a slot and have 21 random bits: 1 in 100,000 at 10 keys a second, against 1 in 200 million (computed). |
 | A removed copy keeps the original's key | `removal_of_copy_removes_old_key` | The copy derives no new key. But the original is removed too, and three other tests fail. So does the marked one, in which the only admin removes her own copy. |
 
@@ -25,18 +27,15 @@ An ordinary transaction does not say that it is a migration. As [named migration
 | Row | Attempt | Result |
 | --- | --- | --- |
 | A conversion by UPDATE | `update_lists_conflicts`: an UPDATE after a schema change publishes a conversion | Fixes it by a conflict, and converts nothing. 22 other tests fail. It would also list every offline edit of a column in which one row was corrected. |
-| An UPDATE after a skipped version | `undeclared_update_uses_group_names` | Fixes it, and gives an old version's UPDATE after a restart the wrong column. The two statements are equal. |
-| A promoted reader writes first | `promoted_reader_publishes_no_column` | Does not fix it. |
-| A rebuild across releases | `permuted_key_starts_a_table` | Fixes it, and ends the documented continuation of such a rebuild on 42a1f311 and this release. |
-| Rebuilds that count as a DROP | `nested_copy_without_guards` | Fixes the view but not the CTE. It lifts the limit on computed patterns, and a second reference gets an extra column. |
-| A later edit converts to the default | `rebuild_writes_default_results` | Fixes it. Two tests of what is listed fail, one for an edit that was synced. |
-| A CAST with a changed default | `cast_of_default` | Fixes it, and no other test fails. It also casts the default of a `coalesce`; telling them apart is more inference. |
-| A rebuild undoes a rename | `rebuild_keeps_rename` | Fixes both forms, but also overrides a rebuild that renames the column itself. Every member must replay alike, so it needs a marker at level 2, and it cannot pair migrations of different revisions. |
-| Two converted edits are listed, from commits or a snapshot | `no_conversions` | Fixes both, and lists no unconverted value at all. |
+| An UPDATE after a skipped version | `undeclared_update_uses_group_names` | Fixes it, and gives an old version's UPDATE after a restart the wrong column. The two statements are equal, so no rule can serve both. |
+| A rebuild across releases | `permuted_key_starts_a_table` (an experiment) | Fixes it, and ends the documented continuation of such a rebuild on 42a1f311 and this release. A device cannot know which release an offline peer ran. |
+| Rebuilds that count as a DROP | `inlined_view_keeps_limit`: the inlined view keeps a reference that the guard counts | Fixes the view, and the first execution has the right limit. But the retry for large values checks the patterns of real views only, so a peer's view would run without a limit. The CTE needs more inference. |
+| A rebuild undoes a rename | `rebuild_keeps_rename` | Fixes both forms, but also overrides a rebuild that renames the column itself. Every member must replay alike, so it needs a marker at level 2, and it cannot pair migrations of different revisions. The manual of 42a1f311 also promises the present rule. |
+| Two converted edits are listed, from commits or a snapshot | Recognize a rebuild's results by their versions | Built for rebuilds, which list neither. For an UPDATE, the two histories of `MigratedValueTest.updatesThat…` leave the same cells, and one needs the conflicts. `no_conversions` (an experiment) fixes both rows, and lists no unconverted value at all. |
 
 ### Can the inference go?
 
-No part could. Each was disabled in turn, and 482 tests of migrations ran. Each part implements a statement of [the manual](../docs/sql.md#migrations) of 42a1f311, on which programs rely.
+No part could. Each was disabled in turn, and 482 tests of migrations ran. Each part implements a statement of [the manual](../docs/sql-reference.md#migrations) of 42a1f311, on which programs rely.
 
 | Part | Failing test methods | Documented behavior |
 | --- | --- | --- |
@@ -57,17 +56,13 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 
 | Row | Attempt | Result |
 | --- | --- | --- |
-| Hibernate's `LocalDateTime` | Text in new groups | [Built](bugs/hibernate-default-time-values.md). An earlier group's integers do not name their writer's zone. |
-| A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |
-| A late input of a named migration | List it when the edit of its result arrives | Built for commits, and for snapshots that lack the input. The rest needs a loss record from the writer that skips the conversion. |
-| A device lacks an earlier named migration | Treat a write to a replaced column as earlier, whatever its stage | Built, which ends the loss. An added column or table gives no such evidence; a stage would have to name the migration, not count it. |
-| Concurrent resets of a converted counter | None | All runs share one total, so a reset cannot say whose increments it saw. A total per source session is exact only for a linear conversion. |
-| One migration name with different statements | None | Rules are identified by name and index, and both runs' columns exist after the merge. |
-| OR IGNORE and DISTINCT in a named migration | None since their partial fix | |
+| `caught_up` from a host that was just cut off | `caught_up_reads_two_hosts`: each device syncs with a majority | Fixes it. In virtual time at 50 ms, `caught_up` takes 200 ms instead of 100, each device holds two host connections, and a commit to five devices causes 3,038 bytes instead of 1,519. A cheaper design is not built: the host asks another owner before it answers, in one request per host pair for all waiting groups. |
 | A damaged row of an open group | `verify_read_tables`: an INSERT ... SELECT verifies its sources | Fixes that statement. Copying one of 100,000 rows then takes 227 ms, against 1.3 ms for an unverified read of it, and queries and indexes stay unverified. Page checksums need a VFS, which the driver lacks. |
-| A repair without a manifest | `withhold_without_manifests` | Fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. |
-| An uncorrelated subquery in an upsert | `upsert_caches_subqueries` | Fixes it, and no other test fails. It covers only an assigned integer subquery; IN, EXISTS, affinities and triggers remain to be done. |
-| A decimal beside JSON text | `decimal_stays_text_beside_unknown` | Fixes it, and the decimal then misses numbers: three tests fail. |
-| A decimal in a sorted compound query | `decimal_sorts_as_text` | Does not fix it, because text sorts after every number. |
-| A decimal of 16 digits in a text write | `decimal_is_real_in_text_write` | Fixes it, and a stored decimal loses a digit. |
-| Overwrites after a restore | `exact_loss_timestamp` | Fixes the values but not the increments, and no other test fails. If two copies of a device both lose in one cell, it would hide the earlier loss. Restricting it to values from before the restore is the next step. |
+| A repair without a manifest | `withhold_without_manifests` (an experiment) | Fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. Even an exact variant would withhold intact transactions, because only the destroyed records name their rows. |
+| A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |
+| Hibernate's `LocalDateTime` | Text in new groups | [Built](bugs/hibernate-default-time-values.md). An earlier group's integers do not name their writer's zone. |
+| A device lacks an earlier named migration | Treat a write as earlier if it sets a replaced column, or is an insert without an added one | Built. An update of another column, and a row that feeds another table, give no such evidence. A stage would have to name the set of known migrations, not count them. |
+| An uncorrelated subquery in an upsert | `CachedSubqueries` saves the row of the first evaluation | Built for scalar and row values and EXISTS, also in triggers. An IN list would have to be held in the heap, and a saved value loses its JSON subtype. |
+| A decimal beside JSON text | `numbers_become_decimal_text`: the decimal stays text, and each equal number becomes that text | Fixes it, and no other test fails. But the far more common `SELECT amount FROM t UNION SELECT ?` would then return text for a number. |
+| A decimal in a sorted compound query | An outer query sorts | Built for named results of the outermost query. |
+| A decimal of 16 digits in a text write | Each equal REAL becomes the decimal's text | Built for result expressions. A star or VALUES has none to rewrite. |
