@@ -2,7 +2,7 @@ package app.dunhollow.db.tables;
 
 import app.dunhollow.db.error.LimitExceededException;
 
-/** The limits on SQL input, which docs/sql.md lists. */
+/** The limits on SQL input, which docs/sql-reference.md lists. */
 public final class Limits {
   public static final int MAX_STATEMENT_CHARACTERS = 4 * 1024 * 1024;
   public static final int MAX_STATEMENT_TOKENS = 500_000;

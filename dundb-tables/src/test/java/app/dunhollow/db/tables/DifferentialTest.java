@@ -24,7 +24,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs random SQL on DunDB and on plain SQLite. Only the refusals of docs/sql.md may differ. */
+/**
+ * Runs random SQL on DunDB and on plain SQLite. Only the refusals of docs/sql-reference.md may
+ * differ.
+ */
 class DifferentialTest {
   private static final String FAILURE = "constraint violation";
 

@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** The merge rules of docs/sql.md as a sequential fold, which shares no logic with the merge. */
+/**
+ * The merge rules of docs/sql-reference.md as a sequential fold, which shares no logic with the
+ * merge.
+ */
 final class SpecificationFold {
   /** In the order in which operations at one position run. */
   enum Kind {
