@@ -19,6 +19,14 @@ tests:
       - {series: 'dundb_reconnect_latency_seconds_bucket{job="dundb",instance="bad",le="0.1"}', values: 0x40}
       - {series: 'dundb_reconnect_latency_seconds_bucket{job="dundb",instance="bad",le="1"}', values: 0+9x40}
       - {series: 'dundb_reconnect_latency_seconds_bucket{job="dundb",instance="bad",le="+Inf"}', values: 0+9x40}
+      - {series: 'dundb_quota_refusals_total{job="dundb",instance="bad",reason="group_quota"}', values: 0x20 1x20}
+      - {series: 'dundb_disk_available_bytes{job="dundb",instance="bad"}', values: 0x40}
+      - {series: 'dundb_disk_used_bytes{job="dundb",instance="bad"}', values: 900x40}
+      - {series: 'dundb_push_failures_total{job="dundb",instance="bad"}', values: 0+9x40}
+      - {series: 'dundb_quota_refusals_total{job="dundb",instance="good",reason="group_quota"}', values: 7x40}
+      - {series: 'dundb_disk_available_bytes{job="dundb",instance="good"}', values: 500x40}
+      - {series: 'dundb_disk_used_bytes{job="dundb",instance="good"}', values: 900x40}
+      - {series: 'dundb_push_failures_total{job="dundb",instance="good"}', values: 7x40}
       - {series: 'up{job="dundb",instance="good"}', values: 1x40}
       - {series: 'dundb_admission_refusals_total{job="dundb",instance="good",class="optional"}', values: 0+9x40}
       - {series: 'dundb_groups_pending_repair{job="dundb",instance="good"}', values: 900-9x40}
@@ -31,5 +39,5 @@ tests:
       - expr: count by (instance) (ALERTS{alertstate="firing"})
         eval_time: 40m
         exp_samples:
-          - {labels: '{instance="bad"}', value: 10}
+          - {labels: '{instance="bad"}', value: 14}
           - {labels: '{}', value: 1}

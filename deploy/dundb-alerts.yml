@@ -56,6 +56,29 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The hosts of {{ $labels.job }} use different host lists."
+      - alert: DunDbQuotaRefusals
+        expr: increase(dundb_quota_refusals_total{reason="group_quota"}[1h]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.instance }} has refused a full group; see `dundb fleet group list --sort fullest`."
+      - alert: DunDbDiskFilling
+        expr: dundb_disk_available_bytes < 0.5 * dundb_disk_used_bytes
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has little room left for compactions; add disk space or hosts."
+      - alert: DunDbDiskFull
+        expr: dundb_disk_available_bytes == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses all commits, because its disk is full."
+      - alert: DunDbPushFailing
+        expr: rate(dundb_push_failures_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot post to its push URL."
       - alert: DunDbFewDescriptors
         expr: process_files_open_files{job=~"dundb.*"} > 0.85 * process_files_max_files
         for: 5m

@@ -27,6 +27,9 @@ public final class GroupListing {
   /** A host is asked for twice the page, so that one round nearly always fills it. */
   public static final int MAX_QUERY_LIMIT = 2 * MAX_PAGE_SIZE;
 
+  /** A request is the first message of its stream, which may have 512 KiB. */
+  private static final int MAX_IDS_PER_CALL = 4_096;
+
   public static final Comparator<ListPosition> POSITION_ORDER =
       Comparator.comparingLong(ListPosition::getSortKey)
           .thenComparing(ListPosition::getGroupId, Bytes.ORDER);
@@ -88,6 +91,15 @@ public final class GroupListing {
             .map(ListPosition::getGroupId)
             .distinct()
             .toList();
+    for (int start = 0; start < groupIds.size(); start += MAX_IDS_PER_CALL) {
+      addReports(
+          groupIds.subList(start, Math.min(groupIds.size(), start + MAX_IDS_PER_CALL)), after, end);
+    }
+    return end;
+  }
+
+  private void addReports(
+      List<ByteString> groupIds, @Nullable ListPosition after, @Nullable ListPosition end) {
     List<HostAnswer> descriptions =
         callHosts(GroupRequest.newBuilder().addAllGroupIds(groupIds).build());
     for (int index = 0; index < groupIds.size(); index++) {
@@ -105,7 +117,6 @@ public final class GroupListing {
         }
       }
     }
-    return end;
   }
 
   private List<HostAnswer> callHosts(GroupRequest request) {

@@ -202,7 +202,7 @@ public final class HostService implements MeterBinder {
 
   private StreamListener acceptStream(PeerStream stream, ByteString openingMessage) {
     boolean fromHost = policy.getHostList().containsHost(stream.getPeer());
-    if (fromHost) {
+    if (fromHost || stream.getPeer().equals(policy.getHostList().getOperator())) {
       stream.markAuthorized();
     }
     if (ReplicaRouter.isGroupStream(openingMessage)) {

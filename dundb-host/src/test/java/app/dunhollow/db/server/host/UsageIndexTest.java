@@ -2,7 +2,10 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.server.fleet.GroupListing;
 import app.dunhollow.db.server.fleet.GroupReport;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
@@ -10,9 +13,12 @@ import app.dunhollow.db.server.proto.GroupAccess;
 import app.dunhollow.db.server.proto.GroupSort;
 import app.dunhollow.db.server.proto.GroupUsage;
 import app.dunhollow.db.server.proto.ListPosition;
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -140,6 +146,39 @@ class UsageIndexTest {
     fleet.hosts.get(0).kill();
 
     assertThat(listAll(GroupSort.GROUP_SORT_IDLEST, 100)).isEqualTo(getGroupIds());
+  }
+
+  @Test
+  void largestPageFitsTheMessageLimits() {
+    // Valid records without the groups' data, which a list does not read.
+    ByteString digest = Bytes.generateRandom(fleet.random, 16);
+    SortedMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
+    records.put(HostStorage.DIGEST_KEY, digest);
+    VirtualHost host = fleet.hosts.get(0);
+    fleet.hosts.forEach(VirtualHost::kill);
+    UsageIndex index =
+        new UsageIndex(
+            host.machine,
+            new FleetPolicy(fleet.hostList, fleet.environment, FeatureSet.ALL),
+            host.storage);
+    for (int count = 0; count < GroupListing.MAX_QUERY_LIMIT; count++) {
+      GroupId groupId;
+      do {
+        groupId = new GroupId(Bytes.generateRandom(fleet.random, GroupId.LENGTH));
+      } while (!fleet.listOwners(groupId).contains(host));
+      host.storage.getStore(groupId).commit(records);
+      index.recordCommit(groupId, digest, new QuotaUsage(count, count), /* appended= */ true);
+    }
+    index.flushChanges();
+    host.start();
+
+    GroupListing.Page page =
+        operator.callFleet(
+            administration ->
+                administration.listGroups(
+                    GroupSort.GROUP_SORT_LARGEST, GroupListing.MAX_PAGE_SIZE, null));
+
+    assertThat(page.groups()).hasSize(GroupListing.MAX_PAGE_SIZE);
   }
 
   private List<GroupId> listAll(GroupSort sort, int pageSize) {
