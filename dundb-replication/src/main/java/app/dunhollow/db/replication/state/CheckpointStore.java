@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +91,7 @@ public final class CheckpointStore {
     return membership.getMembers().stream()
         .limit(1)
         .flatMap(member -> member.devices().stream())
-        .toList();
+        .collect(Collectors.toList());
   }
 
   /** Returns whether this machine must keep the snapshot {@code snapshotId}. */
