@@ -28,7 +28,7 @@ An ordinary transaction does not say that it is a migration. As [named migration
 | --- | --- | --- |
 | A conversion by UPDATE | `update_lists_conflicts`: an UPDATE after a schema change publishes a conversion | Fixes it by a conflict, and converts nothing. 22 other tests fail. It would also list every offline edit of a column in which one row was corrected. |
 | An UPDATE after a skipped version | `undeclared_update_uses_group_names` | Fixes it, and gives an old version's UPDATE after a restart the wrong column. The two statements are equal, so no rule can serve both. |
-| A rebuild across releases | `permuted_key_starts_a_table` (an experiment) | Fixes it, and ends the documented continuation of such a rebuild on 42a1f311 and this release. A device cannot know which release an offline peer ran. |
+| A rebuild across releases | Column aliases, and `permuted_key_starts_a_table` (an experiment) | Aliases are built for rebuilds that differ in a column. The patch fixes the reordered key, and ends the documented continuation of such a rebuild on 42a1f311 and this release. A device cannot know which release an offline peer ran. |
 | Rebuilds that count as a DROP | `inlined_view_keeps_limit`: the inlined view keeps a reference that the guard counts | Fixes the view, and the first execution has the right limit. But the retry for large values checks the patterns of real views only, so a peer's view would run without a limit. The CTE needs more inference. |
 | A rebuild undoes a rename | `rebuild_keeps_rename` | Fixes both forms, but also overrides a rebuild that renames the column itself. Every member must replay alike, so it needs a marker at level 2, and it cannot pair migrations of different revisions. The manual of 42a1f311 also promises the present rule. |
 | Two converted edits are listed, from commits or a snapshot | Recognize a rebuild's results by their versions | Built for rebuilds, which list neither. For an UPDATE, the two histories of `MigratedValueTest.updatesThat…` leave the same cells, and one needs the conflicts. `no_conversions` (an experiment) fixes both rows, and lists no unconverted value at all. |
@@ -58,7 +58,7 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 | --- | --- | --- |
 | `caught_up` from a host that was just cut off | `caught_up_reads_two_hosts`: each device syncs with a majority | Fixes it. In virtual time at 50 ms, `caught_up` takes 200 ms instead of 100, each device holds two host connections, and a commit to five devices causes 3,038 bytes instead of 1,519. A cheaper design is not built: the host asks another owner before it answers, in one request per host pair for all waiting groups. |
 | A damaged row of an open group | `verify_read_tables`: an INSERT ... SELECT verifies its sources | Fixes that statement. Copying one of 100,000 rows then takes 227 ms, against 1.3 ms for an unverified read of it, and queries and indexes stay unverified. Page checksums need a VFS, which the driver lacks. |
-| A repair without a manifest | `withhold_without_manifests` (an experiment) | Fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. Even an exact variant would withhold intact transactions, because only the destroyed records name their rows. |
+| A repair without a manifest | [Manifests](bugs/salvage-delivers-partial-transaction.md), and `withhold_without_manifests` (an experiment) | Manifests are built, and leave this case. The patch fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. Even an exact variant would withhold intact transactions, because only the destroyed records name their rows. |
 | A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |
 | Hibernate's `LocalDateTime` | Text in new groups | [Built](bugs/hibernate-default-time-values.md). An earlier group's integers do not name their writer's zone. |
 | A device lacks an earlier named migration | Treat a write as earlier if it sets a replaced column, or is an insert without an added one | Built. An update of another column, and a row that feeds another table, give no such evidence. A stage would have to name the set of known migrations, not count them. |

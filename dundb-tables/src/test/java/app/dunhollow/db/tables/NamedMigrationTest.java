@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.capture.MigrationStatement;
 import app.dunhollow.db.tables.snapshot.TestSnapshot;
@@ -10,6 +11,7 @@ import app.dunhollow.db.tables.sql.Tokenizer;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +140,44 @@ class NamedMigrationTest extends TwoDeviceFixture {
 
     assertMigratedRows("SELECT size FROM t ORDER BY size", expectedSizes);
     assertThat(listConflicts(first)).isEmpty();
+  }
+
+  @Test
+  void checkThatFailsForALateRowIsListed() {
+    first.execute("UPDATE tasks SET tag = '[1]'");
+    first.migrate(
+        "2",
+        "CREATE TABLE t (list CHECK (json_array_length(list) > 0)); INSERT OR IGNORE INTO t SELECT tag FROM tasks");
+    second.execute("INSERT INTO tasks (id, tag) VALUES ('dog', '{'), ('eel', '[]')");
+    first.receiveFrom(second);
+    first.migrateLateRows();
+
+    assertThat(listConflicts(first)).containsExactly("MIGRATION_FAILED [dog]");
+    assertMigratedRows("SELECT list FROM t", "[[[1]]]");
+  }
+
+  @Test
+  void checkWithAComputedPatternStaysLimited() {
+    first.execute("UPDATE tasks SET tag = hex(zeroblob(100000))");
+
+    assertThatThrownBy(
+            () ->
+                first.migrate(
+                    "2",
+                    "CREATE TABLE t (name CHECK (instr(name, name || 1))); INSERT OR IGNORE INTO t SELECT tag FROM tasks"))
+        .isInstanceOf(LimitExceededException.class);
+  }
+
+  @Test
+  @Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void collationOfDistinctIsFoundWithoutRunningTheQuery() {
+    first.execute("DELETE FROM tasks");
+
+    assertThat(
+            first.migrate(
+                "2",
+                "CREATE TABLE t (name); WITH RECURSIVE endless(n) AS MATERIALIZED (SELECT 1 UNION ALL SELECT n FROM endless) INSERT INTO t SELECT DISTINCT tag FROM endless CROSS JOIN tasks"))
+        .isTrue();
   }
 
   @Test

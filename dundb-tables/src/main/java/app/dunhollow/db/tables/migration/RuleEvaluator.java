@@ -7,6 +7,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.guard.GuardCache.CheckedStatement;
 import app.dunhollow.db.tables.guard.SqlGuard;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
@@ -54,6 +55,9 @@ final class RuleEvaluator implements AutoCloseable {
   /** Null until the first evaluation, which reports an invalid rule of another device. */
   private @Nullable ParsedStatement statement;
 
+  /** The size of a result up to which its CHECKs are evaluated. */
+  private int maxCheckedBytes;
+
   RuleEvaluator(RowRule rule, Environment environment) {
     this.rule = rule;
     catalog =
@@ -95,9 +99,7 @@ final class RuleEvaluator implements AutoCloseable {
               ? rule.target().columns()
               : rule.target().listOrdinaryColumns(),
           "");
-      for (String condition : conditions) {
-        new SqlGuard(catalog).checkExpression(condition);
-      }
+      maxCheckedBytes = computeMaxCheckedBytes();
       connection.getGuardCache().checkStatement(parsed, catalog);
       connection.checkCompiles(
           rule.kind() == ParsedStatement.Kind.INSERT
@@ -116,6 +118,18 @@ final class RuleEvaluator implements AutoCloseable {
     return statement;
   }
 
+  private int computeMaxCheckedBytes() {
+    List<String> expressions = new ArrayList<>(conditions);
+    for (Column column : rule.target().columns()) {
+      if (column.generator() != null && !conditions.isEmpty()) {
+        expressions.add("(" + column.generator().sql() + ")");
+      }
+    }
+    return expressions.isEmpty()
+        ? Integer.MAX_VALUE
+        : new SqlGuard(catalog).checkExpression(String.join(", ", expressions));
+  }
+
   /** Returns the collation by which DISTINCT compares each output; empty for the default. */
   List<String> getCollations() {
     return collations;
@@ -125,11 +139,12 @@ final class RuleEvaluator implements AutoCloseable {
   private void findCollations(String querySql) {
     List<String> columnIds = new ArrayList<>(rule.outputIds().keySet());
     for (int index = 0; index < columnIds.size(); index++) {
-      Object rowCount =
-          connection.queryValue(
-              String.format(
-                  "WITH _dundb_results (%s) AS (%s\n) SELECT count(*) FROM (SELECT %s FROM _dundb_results WHERE 0 UNION VALUES ('a'), ('A'), ('b'), ('b '), ('b  '))",
-                  Names.quoteAll(columnIds), querySql, Names.quote(columnIds.get(index))));
+      String probeSql =
+          String.format(
+              "WITH _dundb_results (%s) AS (%s\n) SELECT count(*) FROM (SELECT %s FROM _dundb_results WHERE 0 UNION VALUES ('a'), ('A'), ('b'), ('b '), ('b  '))",
+              Names.quoteAll(columnIds), querySql, Names.quote(columnIds.get(index)));
+      connection.checkCompiles(probeSql);
+      Object rowCount = connection.queryValue(probeSql);
       // Of the five texts, NOCASE leaves four and RTRIM three.
       collations.set(
           index,
@@ -182,15 +197,26 @@ final class RuleEvaluator implements AutoCloseable {
     connection.execute("DELETE FROM " + TARGET);
     String targetSql = toInsertSql(TARGET, rule.outputIds().keySet());
     rows.forEach(row -> connection.execute(targetSql, row.toArray()));
-    return readRows(
-        connection.query(
-            "SELECT "
-                + outputsSql
-                + " FROM "
-                + TARGET
-                + " WHERE 1"
-                + Names.joinSql(conditions, "", condition -> " AND " + condition + " IS NOT FALSE")
-                + " ORDER BY _rowid_"));
+    String resultsSql =
+        "SELECT "
+            + outputsSql
+            + " FROM "
+            + TARGET
+            + " WHERE 1"
+            + Names.joinSql(conditions, "", condition -> " AND " + condition + " IS NOT FALSE")
+            + " ORDER BY _rowid_";
+    if (conditions.isEmpty()) {
+      return readRows(connection.query(resultsSql));
+    }
+    // A CHECK is the app's expression, whose failure is no failure of the storage.
+    CheckedStatement checked = new CheckedStatement(resultsSql, maxCheckedBytes);
+    try {
+      return readRows(
+          UserExecution.startCheckedStatement(
+              connection, parsed, checked, List.of(), catalog, () -> {}));
+    } finally {
+      connection.setLengthLimit(Integer.MAX_VALUE);
+    }
   }
 
   @Override
