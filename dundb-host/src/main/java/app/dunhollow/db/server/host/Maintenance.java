@@ -80,7 +80,8 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   public void onPeerReturned(MachineId peer) {
     expectComparisons(List.of(peer));
     refresher.refreshGradually();
-    publisher.requestScan(List.of(peer));
+    // A restarted peer may never have counted as lost.
+    publisher.requestScan(context.peers().listReachablePeers());
     context.policy().getAttachments().ifPresent(service -> service.handlePeerReturn(peer));
   }
 
@@ -88,6 +89,8 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
   public void onPeerLost() {
     // At once, because joins can be waiting for that peer.
     context.groups().getLoadedGroupIds().forEach(context.groups()::refreshPolicy);
+    // Its last appends may have reached only one of the other owners.
+    publisher.requestScan(context.peers().listReachablePeers());
   }
 
   @Override

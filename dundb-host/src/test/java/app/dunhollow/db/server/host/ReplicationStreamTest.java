@@ -22,9 +22,12 @@ import app.dunhollow.db.server.proto.Append;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicationStreamTest {
   private final VirtualFleet fleet = new VirtualFleet(4);
@@ -90,6 +93,25 @@ class ReplicationStreamTest {
     assertThat(timeReplication()).isEqualTo(ordinaryMillis + ReplicationSender.SPARE_DELAY_MILLIS);
     fleet.scheduler.advanceTime(5_000);
     assertThat(timeReplication()).isEqualTo(ordinaryMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void thirdCopyOutlivesItsSender(boolean restarts) {
+    founder.writeText("opens the streams");
+    fleet.scheduler.advanceTime(5_000);
+    founder.writeText("second");
+    fleet.waitUntil(() -> !Objects.equals(findDigest(1), findDigest(2)));
+
+    founder.stop();
+    if (restarts) {
+      owners.get(0).restartEmpty();
+    } else {
+      owners.get(0).kill();
+    }
+    fleet.scheduler.advanceTime(10_000);
+
+    assertThat(findDigest(2)).isEqualTo(findDigest(1));
   }
 
   @Test
@@ -305,6 +327,10 @@ class ReplicationStreamTest {
             founder.groupId, source.key, Entry.KIND_CONTROL, List.of(), ByteString.EMPTY, payload);
 
     assertThat(sendAppend(source, entry, List.of(entry))).isFalse();
+  }
+
+  private ByteString findDigest(int rank) {
+    return owners.get(rank).storage.findDigest(founder.groupId);
   }
 
   private long timeReplication() {
