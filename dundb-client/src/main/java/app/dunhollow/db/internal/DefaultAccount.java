@@ -59,10 +59,10 @@ final class DefaultAccount implements Account {
     this.executors = executors;
   }
 
-  /** Call after the registry has listed the groups, and before the app can see them. */
-  void resume() {
+  /** Call before the registry resumes the groups. */
+  void loadIfPresent() {
     if (file.toFile().exists()) {
-      getRunner().requestPass();
+      getRunner();
     }
   }
 

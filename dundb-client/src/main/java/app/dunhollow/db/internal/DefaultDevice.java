@@ -104,13 +104,13 @@ public final class DefaultDevice implements Device {
       resources.addResource(attachments::close);
       registry = new GroupRegistry(machine, keys, files, attachments, executors, options);
       resources.addResource(registry::close);
-      registry.resumeGroups(groupIds);
       account =
           new DefaultAccount(
               directory.getPath(), machine, registry, key -> createFounding(key, false), executors);
       resources.addResource(account::close);
       registry.setAccount(account);
-      account.resume();
+      account.loadIfPresent();
+      registry.resumeGroups(groupIds);
       if (!machine.keys().isEmpty()) {
         keys.selectListeningKey(listUsedKeys());
         resources.addResource(() -> keys.selectListeningKey(listUsedKeys()));
@@ -176,7 +176,8 @@ public final class DefaultDevice implements Device {
     if (runner != null) {
       runner.cancelErasure(parsed.getGroupId());
     }
-    return registry.joinGroup(parsed);
+    registry.prioritizeGroup(parsed.getGroupId());
+    return registry.joinGroup(parsed, /* startsPaused= */ false);
   }
 
   @Override
@@ -189,7 +190,9 @@ public final class DefaultDevice implements Device {
   public Group getGroup(String groupId) {
     DefaultGroup group;
     try {
-      group = registry.findGroup(GroupId.parse(groupId));
+      GroupId id = GroupId.parse(groupId);
+      registry.prioritizeGroup(id);
+      group = registry.findGroup(id);
     } catch (IllegalArgumentException e) {
       throw new NotFoundException("groupId is not the id of a group", e);
     }
@@ -235,10 +238,9 @@ public final class DefaultDevice implements Device {
                 Arguments.toMillis(timeout),
                 () -> executors.background().execute(() -> result.complete(false)));
     // The list of the groups waits for those that are still opening.
+    AccountRunner runner = account.findRunner();
     CompletableFuture<?> accountSynced =
-        account.findRunner() == null
-            ? CompletableFuture.completedFuture(null)
-            : account.whenSynced();
+        runner == null ? CompletableFuture.completedFuture(null) : runner.whenSyncedIfShared();
     var unusedSync =
         accountSynced.whenCompleteAsync(
             (status, failure) -> awaitGroupsSynced(result), executors.background());

@@ -109,6 +109,7 @@ final class DefaultGroup implements Group {
 
   @Override
   public GroupStatus awaitWritable(Duration timeout) {
+    registry.prioritizeGroup(holder.getGroupId());
     return statusPublisher.awaitStatus(DefaultGroup::endsWritableWait, timeout);
   }
 
@@ -144,6 +145,7 @@ final class DefaultGroup implements Group {
 
   @Override
   public CompletableFuture<GroupStatus> whenWritable() {
+    registry.prioritizeGroup(holder.getGroupId());
     return statusPublisher.whenStatus(DefaultGroup::endsWritableWait);
   }
 

@@ -71,9 +71,17 @@ final class DeviceGroups implements AccountGroups {
   }
 
   @Override
-  public void joinGroup(Invitation invitation) {
+  public void joinGroup(Invitation invitation, boolean startsPaused) {
     Preloader.cancelWarmUp();
-    registry.joinGroup(invitation);
+    registry.joinGroup(invitation, startsPaused);
+  }
+
+  @Override
+  public void setPaused(GroupId groupId, boolean paused) {
+    DefaultGroup group = registry.findListedGroup(groupId);
+    if (group != null) {
+      group.getHolder().setPaused(paused);
+    }
   }
 
   @Override

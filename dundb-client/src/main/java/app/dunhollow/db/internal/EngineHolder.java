@@ -69,6 +69,7 @@ final class EngineHolder {
   private volatile long lastUseMillis = Long.MIN_VALUE / 2;
   private int leaseCount;
   private boolean closed;
+  private volatile boolean paused;
 
   /** Without this, a write after a dormant period would count as a migration after a restart. */
   private boolean hasDeclaredSchema;
@@ -115,6 +116,12 @@ final class EngineHolder {
     return state.get() instanceof GroupEngine engine ? engine : null;
   }
 
+  /** See {@code Replica.setPaused}. It also applies to a later engine. Does not block. */
+  void setPaused(boolean newPaused) {
+    paused = newPaused;
+    applyPause();
+  }
+
   /** Returns why the latest open has failed, or null. */
   @Nullable DunDbException findFailure() {
     return failures.findLatest();
@@ -132,6 +139,7 @@ final class EngineHolder {
   synchronized void createGroup(Consumer<GroupEngine> initializer) {
     GroupEngine engine = createEngine();
     state.set(engine);
+    applyPause();
     initializer.accept(engine);
     lastUseMillis = getNowMillis();
     context.openGroups().addHolder(this);
@@ -168,6 +176,7 @@ final class EngineHolder {
     }
     endWatch();
     failures.runAttempt(() -> state.set(resumeEngine()));
+    applyPause();
     if (findEngine() != null) {
       earliestSuspensionMillis = getNowMillis() + suspensionDelayMillis;
       context.openGroups().addHolder(this);
@@ -336,6 +345,16 @@ final class EngineHolder {
     context.openGroups().requestCheck();
   }
 
+  /** Repeats until no other thread has changed {@link #paused} meanwhile. */
+  private void applyPause() {
+    GroupEngine engine = findEngine();
+    for (boolean stable = engine == null; !stable; ) {
+      boolean value = paused;
+      requireNonNull(engine).getReplica().setPaused(value);
+      stable = value == paused;
+    }
+  }
+
   private GroupEngine createEngine() {
     context.keys().saveKeys();
     GroupEngine engine =
@@ -359,6 +378,7 @@ final class EngineHolder {
     context.files().recoverDatabase(groupId, context.machine().environment());
     GroupEngine engine = createEngine();
     try {
+      engine.getReplica().setPaused(paused);
       if (hasDeclaredSchema) {
         engine.markSchemaDeclared();
       }

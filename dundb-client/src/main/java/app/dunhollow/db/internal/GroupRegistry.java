@@ -99,9 +99,11 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       DefaultGroup group = createGroup(groupId);
       groups.put(groupId, group);
       holders.add(group.getHolder());
+      // The account resumes its directory if it has a reason to.
+      group.getHolder().setPaused(!isVisible(group));
     }
     pushToken.resumeToken();
-    if (!holders.isEmpty()) {
+    if (!holders.isEmpty() || findAccountRunner() != null) {
       openGroups.queueOpen(() -> loadGroups(holders));
     }
   }
@@ -119,6 +121,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     checkOpen();
     return addGroup(
         founding.getGroupId(),
+        /* paused= */ false,
         engine -> {
           engine.foundGroup(founding, name, schema);
           if (importRows != null) {
@@ -132,14 +135,15 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
         });
   }
 
-  DefaultGroup joinGroup(Invitation invitation) {
+  /** A join of a new group that {@code startsPaused} waits for {@link EngineHolder#setPaused}. */
+  DefaultGroup joinGroup(Invitation invitation, boolean startsPaused) {
     DefaultGroup group;
     synchronized (this) {
       checkOpen();
       prepareRejoin(invitation.getGroupId());
       group = findGroup(invitation.getGroupId());
       if (group == null) {
-        return joinNewGroup(invitation);
+        return joinNewGroup(invitation, startsPaused);
       }
     }
     group.getHolder().run(engine -> engine.joinGroup(invitation));
@@ -188,6 +192,14 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       throw new NotFoundException("groupId is not the id of an unreadable group");
     }
     moveAside(GroupId.parse(groupId), /* importsContent= */ false);
+  }
+
+  /** Reports that the app uses {@code groupId}, which a restore then fetches first. */
+  void prioritizeGroup(GroupId groupId) {
+    AccountRunner runner = findAccountRunner();
+    if (runner != null) {
+      runner.prioritizeGroup(groupId);
+    }
   }
 
   /** Returns false for the directory of an account. */
@@ -330,6 +342,10 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
       }
     }
     dormantHolders.forEach(holder -> openGroups.queueOpen(holder::ensureLoaded));
+    AccountRunner runner = findAccountRunner();
+    if (runner != null) {
+      openGroups.queueOpen(runner::requestPass);
+    }
   }
 
   private List<DefaultGroup> listGroups(boolean unreadable) {
@@ -390,10 +406,10 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     }
   }
 
-  private DefaultGroup joinNewGroup(Invitation invitation) {
-    EarlyStream request = EarlyJoinRequest.sendRequest(machine, invitation);
+  private DefaultGroup joinNewGroup(Invitation invitation, boolean paused) {
+    EarlyStream request = paused ? null : EarlyJoinRequest.sendRequest(machine, invitation);
     try {
-      return addGroup(invitation.getGroupId(), engine -> engine.joinGroup(invitation, request));
+      return addGroup(invitation.getGroupId(), paused, engine -> engine.joinGroup(invitation, request));
     } finally {
       if (request != null) {
         request.closeIfUnused();
@@ -401,8 +417,9 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     }
   }
 
-  private DefaultGroup addGroup(GroupId groupId, Consumer<GroupEngine> initializer) {
+  private DefaultGroup addGroup(GroupId groupId, boolean paused, Consumer<GroupEngine> initializer) {
     DefaultGroup group = createGroup(groupId);
+    group.getHolder().setPaused(paused);
     try {
       files.markIncomplete(groupId);
       group.getHolder().createGroup(initializer);

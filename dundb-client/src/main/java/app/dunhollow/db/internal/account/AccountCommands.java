@@ -60,7 +60,7 @@ public final class AccountCommands {
     ByteString encryptedKey = sync.getJoins().encryptKey(key);
     if (isActiveIn(key.getGroupId())) {
       checkKey(key);
-      groups.joinGroup(key);
+      groups.joinGroup(key, /* startsPaused= */ false);
       store.updateContent(file -> file.setEncryptedKey(encryptedKey));
     } else {
       joinDirectory(key, encryptedKey);
@@ -164,7 +164,7 @@ public final class AccountCommands {
     }
     sync.resetProgress();
     store.switchDirectory(directoryId, encryptedKey);
-    groups.joinGroup(invitation);
+    groups.joinGroup(invitation, /* startsPaused= */ false);
   }
 
   private void checkRemovable(Directory directory, MachineId device) {

@@ -36,6 +36,7 @@ final class AccountErasure {
           || readReplica(directoryId, AccountErasure::hasNothingToSend)) {
         groups.eraseGroup(directoryId);
       } else {
+        groups.setPaused(directoryId, false);
         remainingIds.add(id);
       }
     }

@@ -33,7 +33,11 @@ public interface AccountGroups {
 
   void foundGroup(Founding founding, String name, List<String> schema);
 
-  void joinGroup(Invitation invitation);
+  /** {@code startsPaused} applies only to a group that is absent. */
+  void joinGroup(Invitation invitation, boolean startsPaused);
+
+  /** See {@code Replica.setPaused}. No effect if the group is absent. Does not block. */
+  void setPaused(GroupId groupId, boolean paused);
 
   /** Deletes the group's files, whatever they hold. No effect if it is absent. */
   void eraseGroup(GroupId groupId);

@@ -31,6 +31,7 @@ final class AccountJoins {
   private final Machine machine;
   private final AccountGroups groups;
   private final AccountStore store;
+  private final JoinPriorities priorities;
 
   /** The invitations that {@link #accountKey} has started. */
   private final Set<ByteString> triedIds = new HashSet<>();
@@ -39,7 +40,8 @@ final class AccountJoins {
   private boolean rejoinsFormerGroups = true;
   private long erasureMillis = Long.MAX_VALUE;
 
-  AccountJoins(Machine machine, AccountGroups groups, AccountStore store) {
+  AccountJoins(Machine machine, AccountGroups groups, AccountStore store, JoinPriorities priorities) {
+    this.priorities = priorities;
     this.machine = machine;
     this.groups = groups;
     this.store = store;
@@ -116,6 +118,7 @@ final class AccountJoins {
   boolean updateJoin(GroupId groupId, Directory directory) {
     GroupStatus status = groups.findStatus(groupId);
     if (status != null && status.state().isJoining()) {
+      priorities.addJoin(groupId);
       supplyKey(groupId, directory);
       return true;
     }
@@ -134,7 +137,8 @@ final class AccountJoins {
     if (invitations.isEmpty()) {
       return status == null && !isForgotten(groupId.bytes()) && isLinkExpected(groupId, directory);
     }
-    groups.joinGroup(invitations.get(0));
+    groups.joinGroup(invitations.get(0), priorities.isOutranked(groupId));
+    priorities.addJoin(groupId);
     triedIds.add(invitations.get(0).getId());
     return true;
   }
@@ -158,7 +162,7 @@ final class AccountJoins {
                   .getMembership()
                   .readReplica(replica -> replica.getGate().isJoiningWith(invitation)))) {
         triedIds.add(invitation.getId());
-        groups.joinGroup(invitation);
+        groups.joinGroup(invitation, /* startsPaused= */ false);
       }
     }
   }

@@ -54,6 +54,7 @@ public final class AccountRunner {
   private final Map<GroupId, Long> coverageDeadlines = new ConcurrentHashMap<>();
   private volatile Cancellable timer = () -> {};
   private volatile long lastPassMillis = Long.MIN_VALUE / 2;
+  private volatile boolean hasBegunPass;
   private volatile boolean hasRunPass;
   private volatile boolean closed;
 
@@ -80,7 +81,15 @@ public final class AccountRunner {
 
   /** Call after each change of the status, rows or membership of a group. Does not block. */
   public void handleGroupEvent(GroupId groupId) {
-    if (sync.needsPass(groupId)) {
+    // The first pass follows the opening of all groups, which the app's calls overtake.
+    if (hasBegunPass && sync.needsPass(groupId)) {
+      requestPass();
+    }
+  }
+
+  /** See {@link AccountSync#prioritizeGroup}. */
+  public void prioritizeGroup(GroupId groupId) {
+    if (sync.prioritizeGroup(groupId) && hasBegunPass) {
       requestPass();
     }
   }
@@ -134,6 +143,19 @@ public final class AccountRunner {
     return addWait(() -> !exchangeRequested.get() && isSettled());
   }
 
+  /** Like {@link #whenSynced}, but a sole device's directory needs no exchange. */
+  public CompletableFuture<AccountStatus> whenSyncedIfShared() {
+    AtomicBoolean hasRequested = new AtomicBoolean();
+    return addWait(
+        () -> {
+          if (sync.isShared() && !hasRequested.getAndSet(true)) {
+            exchangeRequested.set(true);
+            requestPass();
+          }
+          return !exchangeRequested.get() && isSettled();
+        });
+  }
+
   /** Completes when the account is synced, or is neither joining nor active. */
   public CompletableFuture<AccountStatus> whenSettled() {
     return addWait(this::isSettled);
@@ -141,7 +163,7 @@ public final class AccountRunner {
 
   /** Completes when the account's key would restore {@code groupId}, cannot, or is overdue. */
   public CompletableFuture<?> whenCovered(GroupId groupId) {
-    if (store.findDirectoryId() == null || sync.isCovered(groupId)) {
+    if (store.findDirectoryId() == null || (hasRunPass && sync.isCovered(groupId))) {
       coverageDeadlines.remove(groupId);
       return CompletableFuture.completedFuture(null);
     }
@@ -209,6 +231,7 @@ public final class AccountRunner {
     if (closed) {
       throw new InvalidRequestException("The device is closed");
     }
+    hasBegunPass = true;
     timer.cancel();
     // A wait that began during this pass must not be judged by its result.
     List<Wait> presentWaits = new ArrayList<>(waits);

@@ -62,6 +62,7 @@ public final class AccountSync {
   private final AccountGroups groups;
   private final AccountStore store;
   private final AccountJoins joins;
+  private final JoinPriorities priorities;
   private final Map<GroupId, Settled> settledGroups = new ConcurrentHashMap<>();
   private final Map<GroupId, Supplier<GroupStatus>> directoryExchanges = new HashMap<>();
   private final Set<GroupId> unreplicatedGroups = new HashSet<>();
@@ -73,6 +74,7 @@ public final class AccountSync {
   private volatile boolean directoryReplicated;
   private @Nullable Supplier<GroupStatus> requestedExchange;
   private @Nullable SyncError failure;
+  private boolean directoryPaused = true;
   private long removalDeadlineMillis;
   private long nextPassMillis;
 
@@ -80,7 +82,8 @@ public final class AccountSync {
     this.machine = machine;
     this.groups = groups;
     this.store = store;
-    joins = new AccountJoins(machine, groups, store);
+    priorities = new JoinPriorities(groups, machine.environment().clock());
+    joins = new AccountJoins(machine, groups, store, priorities);
     removalDeadlineMillis = getNowMillis() + REMOVAL_DELAY_MILLIS;
   }
 
@@ -106,6 +109,11 @@ public final class AccountSync {
   /** Returns whether nothing is left to do for the key to restore {@code groupId}. Any thread. */
   public boolean isCovered(GroupId groupId) {
     return directory == null || (directoryReplicated && !needsPass(groupId));
+  }
+
+  /** Reports that the app uses {@code groupId}. Returns whether a pass is due. Any thread. */
+  public boolean prioritizeGroup(GroupId groupId) {
+    return !settledGroups.containsKey(groupId) && priorities.requestGroup(groupId);
   }
 
   /** Call before the app forgets {@code groupId}, so that no pass joins it again. Any thread. */
@@ -151,7 +159,7 @@ public final class AccountSync {
     GroupId directoryId = store.findDirectoryId();
     Invitation accountKey = joins.findAccountKey();
     if (directoryId != null && accountKey != null && groups.findStatus(directoryId) == null) {
-      groups.joinGroup(accountKey);
+      groups.joinGroup(accountKey, /* startsPaused= */ false);
     }
     GroupStatus directoryStatus = directoryId == null ? null : groups.findStatus(directoryId);
     if (directoryId != null
@@ -161,9 +169,18 @@ public final class AccountSync {
     } else {
       directory = null;
       settledGroups.clear();
+      if (directoryId != null) {
+        groups.setPaused(directoryId, false);
+      }
       status = updateInactiveAccount(directoryStatus);
     }
     return nextPassMillis;
+  }
+
+  /** Returns whether another device can change the directory. Any thread. */
+  public boolean isShared() {
+    Directory present = directory;
+    return present == null || present.isShared();
   }
 
   AccountJoins getJoins() {
@@ -182,6 +199,7 @@ public final class AccountSync {
   /** Discards what this process knows about the previous account. */
   void resetProgress() {
     joins.endRestore();
+    priorities.reset();
     directory = null;
     requestedExchange = null;
     settledGroups.clear();
@@ -226,6 +244,7 @@ public final class AccountSync {
       return createStatus(AccountState.JOINING, directoryStatus.lastError());
     }
     joins.endRestore();
+    priorities.reset();
     requestedExchange = null;
     AccountErasure erasure = new AccountErasure(groups, store);
     if (erasure.detectRemoval()) {
@@ -275,6 +294,7 @@ public final class AccountSync {
     List<GroupId> groupIds = new ArrayList<>(groups.listGroupIds());
     store.retainRemovals((device, groupId) -> groupIds.contains(groupId));
     groupIds.removeIf(store::isDirectory);
+    directoryExchanges.keySet().retainAll(new HashSet<>(groupIds));
     List<SqlStatement> statements = new ArrayList<>();
     for (GroupId groupId : groupIds) {
       boolean isCurrent = alone || currentGroups.contains(groupId);
@@ -301,15 +321,31 @@ public final class AccountSync {
             && joins.findAccountKey() == null
             && (alone || directoryStatus.replicated());
     status = describeAccount(updated, groupIds, pendingGroups, synced, directoryStatus.lastError());
+    // A sole device learns of a restore from its groups, whose changes it then writes to its rows.
+    boolean needsPeers =
+        updated.isShared()
+            || removalsPending
+            || requestedExchange != null
+            || joins.findAccountKey() != null
+            || !directoryExchanges.isEmpty()
+            || !directoryReplicated
+            || !status.uncoveredGroupIds().isEmpty();
+    directoryPaused = !needsPeers && (directoryPaused || caughtUp);
+    groups.setPaused(directoryId, directoryPaused);
   }
 
   private Set<GroupId> updateJoins(Directory present) {
     Set<GroupId> pendingGroups = new LinkedHashSet<>();
-    for (GroupId groupId : present.listGroupIds()) {
+    for (Set<GroupId> remaining = new LinkedHashSet<>(present.listGroupIds()); !remaining.isEmpty(); ) {
+      GroupId groupId = priorities.takeNext(remaining);
       if (!store.isDirectory(groupId)
           && tryStep(groupId, () -> joins.updateJoin(groupId, present))) {
         pendingGroups.add(groupId);
       }
+    }
+    schedulePass(priorities.updatePauses());
+    if (pendingGroups.isEmpty()) {
+      priorities.discardEndedRequests();
     }
     return pendingGroups;
   }
@@ -353,6 +389,7 @@ public final class AccountSync {
     settledGroups.remove(groupId);
     boolean pending = false;
     if (isExcluded(groupStatus)) {
+      directoryExchanges.remove(groupId);
       statements.addAll(present.createUpdate(groupId, DirectoryEntry.getDefaultInstance()));
       store.retainRemovals((device, other) -> !other.equals(groupId));
     } else if (present.listGroupIds().size() < Directory.MAX_GROUP_COUNT
@@ -392,9 +429,9 @@ public final class AccountSync {
                 statements.addAll(present.createUpdate(groupId, entry));
               }
             });
-    if (directoryCurrent) {
+    if (directoryCurrent || !update.needsDirectoryExchange) {
       directoryExchanges.remove(groupId);
-    } else if (update.needsDirectoryExchange) {
+    } else {
       directoryExchanges.computeIfAbsent(groupId, unused -> groups.requestExchange(present.id));
     }
     if (update.hasAppended) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal.account;
 
+import app.dunhollow.db.replication.membership.InvitationClosures;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -51,6 +52,7 @@ final class Directory {
   final Set<MachineId> replacedKeys;
   final boolean hasPendingKey;
   final boolean hosted;
+  final boolean hasOpenCode;
 
   /** The confirmed devices of this device's member, and what each has announced. */
   final Map<MachineId, FeatureSet> devices = new TreeMap<>();
@@ -79,6 +81,7 @@ final class Directory {
     accountKey = requireNonNull(membership.getRecoveryKey());
     replacedKeys = AccountKeys.listReplacedRecoveryKeys(membership);
     hasPendingKey = AccountKeys.hasPendingRecoveryKey(membership);
+    hasOpenCode = !new InvitationClosures(membership).listOpenInvitations().isEmpty();
     hosted = !membership.getHosts().isEmpty();
     knownDevices = new TreeSet<>(membership.listAdmittedDevices());
     redeemedIds =
@@ -115,6 +118,11 @@ final class Directory {
                     MAX_GROUP_COUNT * MAX_DEVICE_COUNT))
             .rows();
     return engine.getMembership().readReplica(replica -> new Directory(replica, rows));
+  }
+
+  /** Returns whether this device must expect changes of which no group would tell it. */
+  boolean isShared() {
+    return !hosted || hasPendingKey || hasOpenCode || listedDevices.size() > 1;
   }
 
   Set<GroupId> listGroupIds() {

@@ -38,6 +38,7 @@ public final class ChannelTable {
   private final List<Channel> channelsWithHeldMessages = new ArrayList<>();
   private volatile long exchangeNumber;
   private long uncommittedBytes;
+  private boolean paused;
   private @Nullable EarlyStream earlyStream;
 
   public ChannelTable(
@@ -93,6 +94,15 @@ public final class ChannelTable {
 
   public void setExchangeNumber(long number) {
     exchangeNumber = number;
+  }
+
+  /** See {@code Replica.setPaused}. */
+  public boolean isPaused() {
+    return paused;
+  }
+
+  public void setPaused(boolean newPaused) {
+    paused = newPaused;
   }
 
   /** Returns the size of the messages since the latest store commit. */

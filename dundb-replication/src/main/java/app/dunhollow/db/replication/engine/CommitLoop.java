@@ -67,6 +67,7 @@ final class CommitLoop {
   private final AtomicInteger queuedTaskCount = new AtomicInteger();
 
   private final AtomicLong exchangeNumber = new AtomicLong();
+  final AtomicBoolean paused = new AtomicBoolean();
   private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
   private volatile Machine selectedMachine;
   private volatile @Nullable SyncEngine engine;
@@ -153,6 +154,7 @@ final class CommitLoop {
     SyncEngine currentEngine = loadEngine();
     try {
       currentEngine.channels.setExchangeNumber(exchangeNumber.get());
+      currentEngine.channels.setPaused(paused.get());
       currentEngine.prepareCommit();
       ReplicaState state = currentEngine.getState();
       if (asynchronous && state.getStore().hasChanges()) {
@@ -305,7 +307,9 @@ final class CommitLoop {
   /** Returns the listener of {@code stream}, or null if the replica is closed. Any thread. */
   @Nullable StreamListener acceptStream(PeerStream stream, OpeningMessage opening) {
     Channel channel = Channel.createUnattached(this::queueEvent);
-    return tryExecute(() -> attachStream(channel, stream, opening)) ? channel : null;
+    return !paused.get() && tryExecute(() -> attachStream(channel, stream, opening))
+        ? channel
+        : null;
   }
 
   Channel attachStream(PeerStream stream, OpeningMessage opening) {

@@ -51,6 +51,7 @@ final class DeviceEngine extends SyncEngine {
   private final IndirectConfirmations indirectConfirmations;
   private final @Nullable KeySwitch keySwitch;
   private GateRecord.Phase phase = GateRecord.Phase.NONE;
+  private boolean paused;
   private @Nullable Joiner joiner;
   private @Nullable DeviceTopology topology;
   private @Nullable ReinstatementProbe reinstatementProbe;
@@ -188,7 +189,7 @@ final class DeviceEngine extends SyncEngine {
   ReplicaStatus finishCommit() {
     channels.handleCommit();
     overwrites.updatePosition();
-    if (phase != state.getGate().getPhase()) {
+    if (phase != state.getGate().getPhase() || paused != channels.isPaused()) {
       enterPhase(state.getGate().getPhase());
     }
     sharing.sendPending();
@@ -206,6 +207,8 @@ final class DeviceEngine extends SyncEngine {
       indirectConfirmations.updateRequests();
       sendLog(durability.getUnreplicatedEnd());
       snapshotScheduler.updateSnapshots();
+    } else if (paused) {
+      loop.markTopologyUpdated();
     }
     completeForgetIfDecided();
     if (erasureReplies != null && !forgetAttempt.isAwaitingReply()) {
@@ -269,8 +272,10 @@ final class DeviceEngine extends SyncEngine {
     maintenance.stop();
   }
 
-  private void enterPhase(GateRecord.Phase newPhase) {
-    phase = newPhase;
+  private void enterPhase(GateRecord.Phase gatePhase) {
+    phase = gatePhase;
+    paused = channels.isPaused();
+    GateRecord.Phase newPhase = paused ? GateRecord.Phase.NONE : gatePhase;
     if (joiner != null) {
       joiner.closeAttempts();
     }

@@ -135,6 +135,13 @@ public final class Replica {
     return loop.requestExchange();
   }
 
+  /** A paused device has no streams. It keeps what it has received of a join. Any thread. */
+  public void setPaused(boolean paused) {
+    if (loop.paused.getAndSet(paused) != paused && loop.isLoaded()) {
+      loop.queueEvent(() -> {});
+    }
+  }
+
   /** Publishes this device's addresses if they have changed. Any thread. */
   public void notifyNetworkChanged() {
     loop.queueEvent(() -> {});

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       JoinBenchCommand.class,
       StartBenchCommand.class,
       GroupsBenchCommand.class,
+      RestoreBenchCommand.class,
       CommitsBenchCommand.class,
       ReconnectBenchCommand.class,
       RelayBenchCommand.class,

@@ -154,12 +154,16 @@ final class DatasetGroup {
 
   /** Runs the main job on {@code joiner}, and returns at the acknowledgement. */
   void joinAndWrite(EmulatedDevice joiner, Duration timeout) {
+    joiner.joinAndAwaitWritable(getInvitation(), timeout);
+    writeFirstRow(joiner);
+  }
+
+  void writeFirstRow(EmulatedDevice joiner) {
     String rowId = FIRST_WRITE_PREFIX + joiner.getName();
     RowOperation generated =
         ValueGenerator.generateInsert(tables.get(0), new Random(rowId.hashCode()));
     RowOperation insert =
         new RowOperation(generated.kind(), generated.table(), rowId, generated.values(), 0);
-    joiner.joinAndAwaitWritable(getInvitation(), timeout);
     executeOperations(joiner, List.of(insert));
     firstWriteIds.add(rowId);
   }
