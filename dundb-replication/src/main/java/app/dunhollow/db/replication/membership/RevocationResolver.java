@@ -348,11 +348,15 @@ final class RevocationResolver {
       if (revocation.seenIds().contains(grant.id)) {
         continue;
       }
-      if (targets.isProtected(grant, revocation)) {
-        // Otherwise a replaced key would stay usable through the registration of a senior device.
-        if (invitation.isAccountKey() && inviter.member == revocation.author().device().member) {
-          foundEffects.excludedNodes().add(grant);
-        }
+      boolean isProtected = targets.isProtected(grant, revocation);
+      // Otherwise seniority, or a later promotion, would keep a replaced account key usable.
+      if (invitation.isAccountKey()
+          && (isProtected
+              ? inviter.member == revocation.author().device().member
+              : resolution.outranks(grant, revocation.author()))) {
+        foundEffects.excludedNodes().add(grant);
+      }
+      if (isProtected) {
         continue;
       }
       if (linksRemovedDevice || invitation.isAccountKey()) {
