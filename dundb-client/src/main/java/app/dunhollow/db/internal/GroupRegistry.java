@@ -409,7 +409,8 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
   private DefaultGroup joinNewGroup(Invitation invitation, boolean paused) {
     EarlyStream request = paused ? null : EarlyJoinRequest.sendRequest(machine, invitation);
     try {
-      return addGroup(invitation.getGroupId(), paused, engine -> engine.joinGroup(invitation, request));
+      return addGroup(
+          invitation.getGroupId(), paused, engine -> engine.joinGroup(invitation, request));
     } finally {
       if (request != null) {
         request.closeIfUnused();
@@ -417,7 +418,8 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     }
   }
 
-  private DefaultGroup addGroup(GroupId groupId, boolean paused, Consumer<GroupEngine> initializer) {
+  private DefaultGroup addGroup(
+      GroupId groupId, boolean paused, Consumer<GroupEngine> initializer) {
     DefaultGroup group = createGroup(groupId);
     group.getHolder().setPaused(paused);
     try {

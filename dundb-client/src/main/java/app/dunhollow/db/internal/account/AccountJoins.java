@@ -40,7 +40,8 @@ final class AccountJoins {
   private boolean rejoinsFormerGroups = true;
   private long erasureMillis = Long.MAX_VALUE;
 
-  AccountJoins(Machine machine, AccountGroups groups, AccountStore store, JoinPriorities priorities) {
+  AccountJoins(
+      Machine machine, AccountGroups groups, AccountStore store, JoinPriorities priorities) {
     this.priorities = priorities;
     this.machine = machine;
     this.groups = groups;

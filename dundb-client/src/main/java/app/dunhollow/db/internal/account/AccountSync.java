@@ -336,7 +336,8 @@ public final class AccountSync {
 
   private Set<GroupId> updateJoins(Directory present) {
     Set<GroupId> pendingGroups = new LinkedHashSet<>();
-    for (Set<GroupId> remaining = new LinkedHashSet<>(present.listGroupIds()); !remaining.isEmpty(); ) {
+    for (Set<GroupId> remaining = new LinkedHashSet<>(present.listGroupIds());
+        !remaining.isEmpty(); ) {
       GroupId groupId = priorities.takeNext(remaining);
       if (!store.isDirectory(groupId)
           && tryStep(groupId, () -> joins.updateJoin(groupId, present))) {

@@ -1,6 +1,5 @@
 package app.dunhollow.db.internal.account;
 
-import app.dunhollow.db.replication.membership.InvitationClosures;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -16,6 +15,7 @@ import app.dunhollow.db.replication.feature.FeatureSet;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.AccountKeys;
 import app.dunhollow.db.replication.membership.AccountLinks;
+import app.dunhollow.db.replication.membership.InvitationClosures;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.DirectoryEntry;
 import com.google.protobuf.ByteString;

@@ -1,15 +1,16 @@
 package app.dunhollow.db.internal.account;
 
+import app.dunhollow.db.GroupState;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.internal.engine.GroupEngine;
-import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.GroupState;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+
 /**
- * Pauses the other joins of an account while the app waits for a group, so that this one has the link
- * and the processor to itself. Thread-safe; no method blocks.
+ * Pauses the other joins of an account while the app waits for a group, so that this one has the
+ * link and the processor to itself. Thread-safe; no method blocks.
  */
 final class JoinPriorities {
   /** Less than the time after which a join without progress must report an error. */
@@ -28,7 +29,9 @@ final class JoinPriorities {
     this.clock = clock;
   }
 
-  /** Records that the app uses {@code groupId}, which may be absent. Returns whether that is new. */
+  /**
+   * Records that the app uses {@code groupId}, which may be absent. Returns whether that is new.
+   */
   synchronized boolean requestGroup(GroupId groupId) {
     boolean isNew = requestedGroups.size() < MAX_REQUEST_COUNT && requestedGroups.add(groupId);
     if (isNew) {
@@ -39,7 +42,11 @@ final class JoinPriorities {
 
   /** Removes and returns a requested group of {@code groupIds}, or else the first one. */
   synchronized GroupId takeNext(Set<GroupId> groupIds) {
-    GroupId next = requestedGroups.stream().filter(groupIds::contains).findFirst().orElseGet(() -> groupIds.iterator().next());
+    GroupId next =
+        requestedGroups.stream()
+            .filter(groupIds::contains)
+            .findFirst()
+            .orElseGet(() -> groupIds.iterator().next());
     groupIds.remove(next);
     return next;
   }
@@ -53,7 +60,8 @@ final class JoinPriorities {
   synchronized boolean isOutranked(GroupId groupId) {
     return !requestedGroups.contains(groupId)
         && clock.getMonotonicMillis() < deadlineMillis
-        && requestedGroups.stream().anyMatch(requested -> joins.contains(requested) && isJoining(requested));
+        && requestedGroups.stream()
+            .anyMatch(requested -> joins.contains(requested) && isJoining(requested));
   }
 
   /** Returns the monotonic time at which to call this again. */
@@ -90,6 +98,7 @@ final class JoinPriorities {
 
   private boolean isJoining(GroupId groupId) {
     GroupEngine engine = groups.findOpenEngine(groupId);
-    return engine != null && GroupState.valueOf(engine.getReplica().getStatus().state().name()).isJoining();
+    return engine != null
+        && GroupState.valueOf(engine.getReplica().getStatus().state().name()).isJoining();
   }
 }

@@ -1,28 +1,28 @@
 package app.dunhollow.db.rig.bench;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
-import app.dunhollow.db.rig.dataset.Dataset;
-import app.dunhollow.db.rig.dataset.DatasetSummary;
+import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
+
 import app.dunhollow.db.rig.cluster.DeviceClient;
-import app.dunhollow.db.rig.report.Distribution;
-import java.time.Duration;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
-import app.dunhollow.db.rig.dataset.GeneratedDataset;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
 import app.dunhollow.db.rig.cluster.LinkOptions;
-import app.dunhollow.db.rig.network.LinkProfile;
-import java.util.List;
-import java.util.Map;
-import picocli.CommandLine.Mixin;
 import app.dunhollow.db.rig.cluster.Tasks;
 import app.dunhollow.db.rig.cluster.Testbed;
 import app.dunhollow.db.rig.cluster.TestbedOptions;
-import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
-
+import app.dunhollow.db.rig.dataset.Dataset;
+import app.dunhollow.db.rig.dataset.DatasetSummary;
+import app.dunhollow.db.rig.dataset.GeneratedDataset;
+import app.dunhollow.db.rig.network.LinkProfile;
+import app.dunhollow.db.rig.report.Distribution;
 import app.dunhollow.db.rig.report.Report;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code dundb rig bench restore}: from an account key to the first write in one of its groups. */
@@ -75,10 +75,14 @@ final class RestoreBenchCommand implements Callable<Integer> {
   @Option(names = "--rounds", description = "Timed restores, each on a new device.")
   int roundCount = 10;
 
-  @Option(names = "--warmup-rounds", description = "Untimed restores in the same process; 0 uses a new process for each.")
+  @Option(
+      names = "--warmup-rounds",
+      description = "Untimed restores in the same process; 0 uses a new process for each.")
   int warmupRoundCount = 5;
 
-  @Option(names = "--from-list", description = "The app waits until all groups are listed, and then opens one.")
+  @Option(
+      names = "--from-list",
+      description = "The app waits until all groups are listed, and then opens one.")
   boolean opensFromList;
 
   @Mixin LinkOptions linkOptions = new LinkOptions(50, 50);
@@ -106,7 +110,9 @@ final class RestoreBenchCommand implements Callable<Integer> {
       List<Double> plainJoins = new ArrayList<>();
       for (int index = 0; index < deviceCount; index++) {
         EmulatedDevice device =
-            warmDevices.isEmpty() ? testbed.startNode("phone" + index, List.of()) : warmDevices.get(index);
+            warmDevices.isEmpty()
+                ? testbed.startNode("phone" + index, List.of())
+                : warmDevices.get(index);
         DatasetGroup group = groups.get(index / 2 % (groupCount - 1));
         if (index % 2 == 0) {
           long startNanos = System.nanoTime();
@@ -130,10 +136,16 @@ final class RestoreBenchCommand implements Callable<Integer> {
     EmulatedDevice owner = testbed.startNode("owner", testbed.getFleetOptions());
     EmulatedDevice formerMember = testbed.startNode("former-member", List.of());
     String accountKey =
-        owner.client().send("POST", "/v1/account", null).requireSuccess().path("account_key").asText();
+        owner
+            .client()
+            .send("POST", "/v1/account", null)
+            .requireSuccess()
+            .path("account_key")
+            .asText();
     for (int index = 0; index < groupCount; index++) {
       Dataset dataset = createDataset(index);
-      DatasetGroup group = new DatasetGroup(owner, dataset, DatasetSummary.compute(dataset), BATCH_SIZE);
+      DatasetGroup group =
+          new DatasetGroup(owner, dataset, DatasetSummary.compute(dataset), BATCH_SIZE);
       group.addFormerMembers(List.of(formerMember), 1);
       group.renewInvitation(true);
       groups.add(group);
@@ -165,21 +177,29 @@ final class RestoreBenchCommand implements Callable<Integer> {
     long writeNanos = System.nanoTime();
     awaitAccount(device);
     long syncedNanos = System.nanoTime();
-    if (!groups.stream().allMatch(each -> each.hasExpectedRowCount(device)) || !group.hasExpectedRows(device)) {
+    if (!groups.stream().allMatch(each -> each.hasExpectedRowCount(device))
+        || !group.hasExpectedRows(device)) {
       failures.add(device.getName() + " has wrong rows");
     }
     return new Sample(
-        (writeNanos - startNanos) / 1e9, (listedNanos - startNanos) / 1e9, (syncedNanos - startNanos) / 1e9);
+        (writeNanos - startNanos) / 1e9,
+        (listedNanos - startNanos) / 1e9,
+        (syncedNanos - startNanos) / 1e9);
   }
 
   private boolean isListed(DeviceClient client, DatasetGroup group) {
     return opensFromList
-        ? client.send("GET", "/v1/groups", null).requireSuccess().path("groups").size() == groupCount
+        ? client.send("GET", "/v1/groups", null).requireSuccess().path("groups").size()
+            == groupCount
         : client.send("GET", "/v1/groups/" + group.getGroupId() + "/status", null).isSuccess();
   }
 
   private void awaitAccount(EmulatedDevice device) {
-    JsonNode status = device.client().send("GET", "/v1/account?wait=synced&timeout_ms=50000", null).requireSuccess();
+    JsonNode status =
+        device
+            .client()
+            .send("GET", "/v1/account?wait=synced&timeout_ms=50000", null)
+            .requireSuccess();
     if (!status.path("synced").asBoolean()) {
       failures.add(device.getName() + " has not synced its account: " + status);
     }
@@ -202,12 +222,17 @@ final class RestoreBenchCommand implements Callable<Integer> {
 
   private RestoreReport createReport(List<Sample> samples, List<Double> plainJoins) {
     LinkProfile link = linkOptions.getProfile();
-    Duration roundTrip = Duration.ofMillis((long) link.delay().minMillis() + link.delay().maxMillis());
+    Duration roundTrip =
+        Duration.ofMillis((long) link.delay().minMillis() + link.delay().maxMillis());
     return new RestoreReport(
         options.getSeed(),
         link,
         "%d groups of %d rows and one of %d".formatted(groupCount - 1, rowCount, largeRowCount),
-        JoinBounds.compute(roundTrip, DatasetEncoder.measureByteCount(createDataset(0), 1, BATCH_SIZE), link.getSustainedDownMegabits()).budgetSeconds(),
+        JoinBounds.compute(
+                roundTrip,
+                DatasetEncoder.measureByteCount(createDataset(0), 1, BATCH_SIZE),
+                link.getSustainedDownMegabits())
+            .budgetSeconds(),
         Distribution.of(plainJoins, Double::doubleValue),
         Distribution.of(samples, Sample::firstWriteSeconds),
         Distribution.of(samples, Sample::listedSeconds),

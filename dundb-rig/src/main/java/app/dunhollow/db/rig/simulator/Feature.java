@@ -55,6 +55,9 @@ public enum Feature {
   /** At the end, two devices of one founder compete, and the recovery key overrides the winner. */
   OWNERSHIP(15),
 
+  /** At the end, an account's devices are linked, restored, stolen and removed under faults. */
+  ACCOUNTS(15),
+
   /** At the end, a lost device's backup starts with a new key, and the old key is removed. */
   RESTORED_KEYS(15),
 

@@ -86,6 +86,9 @@ final class FeatureWorkload {
         .findChoices(Feature.COMPACTION)
         .filter(choices -> choices.drawPercent(30))
         .ifPresent(choices -> new CheckpointCheck(world, choices, rows, credential).runScenario());
+    world
+        .findChoices(Feature.ACCOUNTS)
+        .ifPresent(choices -> new AccountCheck(world, choices, credential).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

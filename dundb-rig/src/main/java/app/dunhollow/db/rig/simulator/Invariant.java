@@ -89,6 +89,17 @@ public enum Invariant {
   /** In the end, a group has the latest feature level, or its writers name an outdated machine. */
   LEVEL_RISES,
 
+  /** Each device of an account has all of its groups, with their member ids, roles and writes. */
+  ACCOUNT_HAS_ALL_GROUPS,
+
+  /**
+   * A removed device and an ended account key have no role and no key, also with a donor's help.
+   */
+  ACCOUNT_EXCLUDES,
+
+  /** A device that was removed from its account erases its hosted groups, but no unsent write. */
+  ACCOUNT_ERASES,
+
   /** A deletion erases the group on every connected machine, also after a restore. */
   DELETION_IS_FINAL,
 

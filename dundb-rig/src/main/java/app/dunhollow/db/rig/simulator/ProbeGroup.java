@@ -20,6 +20,14 @@ final class ProbeGroup {
   /** Stops all other devices for good, so no check of another group may follow. */
   ProbeGroup(World world, Choices choices, @Nullable FleetCredential fleet) {
     this.world = world;
+    resetWorld(world);
+    SimulatedDevice device = startDevice();
+    group = device.foundGroup(fleet, choices, choices.createRandom());
+    founder = device.findReplica(group).orElseThrow();
+  }
+
+  /** Stops all devices, and ends the faults of the hosts and the network. */
+  static void resetWorld(World world) {
     world.devices.forEach(SimulatedDevice::crash);
     // A majority of correctly dated owners must admit without the operator.
     int toleratedCount = world.hostList == null || world.hostList.getHosts().size() < 3 ? 0 : 1;
@@ -34,9 +42,6 @@ final class ProbeGroup {
     // Until their next polls, the hosts remember each other's clocks, which may all have been
     // wrong.
     world.scheduler.advanceTime(HealBudget.PROMISED_MILLIS);
-    SimulatedDevice device = startDevice();
-    group = device.foundGroup(fleet, choices, choices.createRandom());
-    founder = device.findReplica(group).orElseThrow();
   }
 
   TrackedInvitation createInvitation(long lifetimeMillis) {

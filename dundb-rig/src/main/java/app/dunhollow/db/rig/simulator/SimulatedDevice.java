@@ -35,6 +35,9 @@ final class SimulatedDevice extends SimulatedMachine {
   private @Nullable Machine process;
   private @Nullable Backup backup;
 
+  /** The groups of {@link AccountCheck}, which have no {@link DeviceReplica}. */
+  @Nullable AccountDevice account;
+
   /** After a detected restore: a machine without groups, which stands for the device's new key. */
   private @Nullable SimulatedDevice newKey;
 
@@ -113,6 +116,9 @@ final class SimulatedDevice extends SimulatedMachine {
       getRuntime().kill();
       getRuntime().finishBackgroundTasks();
       replicas.values().forEach(DeviceReplica::closeDatabase);
+      if (account != null) {
+        account.closeFiles();
+      }
       process = null;
     }
   }
@@ -121,6 +127,10 @@ final class SimulatedDevice extends SimulatedMachine {
   void startProcess(Machine machine) {
     Machine started = newKey == null ? machine : startNewKey(machine, newKey);
     process = started;
+    if (account != null) {
+      account.startProcess(started);
+      return;
+    }
     machine
         .network()
         .acceptStreams(
