@@ -1,5 +1,8 @@
 package example;
 
+import app.dunhollow.db.Account;
+import app.dunhollow.db.AccountState;
+import app.dunhollow.db.AccountStatus;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
@@ -17,7 +20,7 @@ import java.util.Scanner;
 
 /** A shared list of chores in the terminal. */
 public final class Chores {
-  private static final String HELP = "Commands: add TITLE, done TITLE, photo FILE TITLE, save FILE TITLE, find WORD, invite, quit";
+  private static final String HELP = "Commands: add TITLE, done TITLE, photo FILE TITLE, save FILE TITLE, find WORD, invite, link, devices, remove DEVICE_ID, quit";
   private static final List<String> SCHEMA =
       List.of(
           """
@@ -31,11 +34,17 @@ public final class Chores {
 
   public static void main(String[] arguments) {
     if (arguments.length < 2) {
-      System.err.println("Usage: Chores DATA_DIRECTORY LISTEN_ADDRESS [INVITATION]");
+      System.err.println("Usage: Chores DATA_DIRECTORY LISTEN_ADDRESS [INVITATION | LINK_CODE | ACCOUNT_KEY]");
       System.exit(2);
     }
     try (Device device = Device.builder(Path.of(arguments[0])).listen(arguments[1]).open()) {
-      Group group = arguments.length > 2 ? device.joinGroup(arguments[2]) : openOwnGroup(device);
+      String text = arguments.length > 2 ? arguments[2] : "";
+      AccountStatus account = openAccount(device.getAccount(), text);
+      if (account.state() != AccountState.ACTIVE) {
+        System.err.println("No account: " + account.state() + ", " + account.lastError());
+        return;
+      }
+      Group group = text.startsWith("dundb1_") ? device.joinGroup(text) : openOwnGroup(device);
       GroupStatus status = waitForJoin(group);
       if (status.state() != GroupState.WRITABLE) {
         System.err.println("Cannot write: " + status.state() + ", " + status.lastError());
@@ -44,8 +53,23 @@ public final class Chores {
       runMigrations(group);
       group.ensureSchema(SCHEMA);
       group.watchQuery("SELECT title FROM chores WHERE NOT is_done ORDER BY is_urgent DESC, title", result -> printTitles("To do", result));
-      readCommands(group);
+      readCommands(device.getAccount(), group);
     }
+  }
+
+  /** A link code or an account key brings this person's list. Otherwise the first start creates an account. */
+  private static AccountStatus openAccount(Account account, String text) {
+    if (text.startsWith("dundblink")) {
+      account.link(text);
+    } else if (text.startsWith("dundbaccount")) {
+      account.restore(text);
+    } else {
+      if (account.getStatus().state() == AccountState.NONE) {
+        System.out.println("Account key, shown only once: " + account.create());
+      }
+      return account.getStatus();
+    }
+    return account.whenSynced().join();
   }
 
   private static Group openOwnGroup(Device device) {
@@ -80,7 +104,7 @@ public final class Chores {
     }
   }
 
-  private static void readCommands(Group group) {
+  private static void readCommands(Account account, Group group) {
     System.out.println(HELP);
     Scanner input = new Scanner(System.in);
     while (input.hasNextLine()) {
@@ -94,6 +118,9 @@ public final class Chores {
           case "save" -> savePhoto(group, title.split("\\s+", 2));
           case "find" -> printMatches(group, title);
           case "invite" -> System.out.println("Invitation: " + group.createInvitation().text());
+          case "link" -> System.out.println("Link code: " + account.createLinkCode());
+          case "devices" -> System.out.println("Devices: " + account.getStatus().deviceIds());
+          case "remove" -> System.out.println("Removed: " + account.removeDevice(title));
           case "quit" -> {
             return;
           }

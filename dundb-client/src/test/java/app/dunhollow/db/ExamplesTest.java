@@ -64,6 +64,10 @@ class ExamplesTest {
     assertThat(readUntil(bob, "Found: ")).isEqualTo("Cook");
     sendLine(bob, "done Cook");
     assertThat(readUntil(alice, "To do: ")).isEqualTo("Sweep");
+
+    sendLine(bob, "link");
+    Process tablet = startProgram(source, "tablet", "127.0.0.1:0", readUntil(bob, "Link code: "));
+    assertThat(readUntil(tablet, "To do: ")).isEqualTo("Sweep");
   }
 
   @ParameterizedTest

@@ -1,5 +1,16 @@
 package app.dunhollow.db.cli;
 
+import app.dunhollow.db.replication.invitation.AccountInvitations;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import app.dunhollow.db.internal.files.DeviceKeys;
+import app.dunhollow.db.core.crypto.Hashes;
+import java.security.SecureRandom;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import javax.crypto.spec.SecretKeySpec;
+import javax.crypto.Cipher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -143,6 +154,25 @@ class AccountRemovalTest extends AccountFleet {
   }
 
   @Test
+  void noFileOfADeviceHasTheAccountKeyAfterARestoreOrAReplacement() throws IOException {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    assertThat(findFilesWithKey("phone", key)).isEmpty();
+    try (ServerSocket silentProxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+        Device offline = openDevice("restored", builder -> builder.proxy("socks5://127.0.0.1:" + silentProxy.getLocalPort()))) {
+      offline.getAccount().restore(key);
+    }
+    assertThat(findFilesWithKey("restored", key)).isNotEmpty();
+
+    Device restored = openDevice("restored");
+    awaitSynced(restored);
+    assertThat(findFilesWithKey("restored", key)).isEmpty();
+    String newKey = restored.getAccount().replaceKey(key);
+    assertThat(findFilesWithKey("restored", newKey)).isEmpty();
+  }
+
+  @Test
   void stolenPhoneCannotRemoveALaterRestore() {
     Device phone = openDevice("phone");
     String key = phone.getAccount().create();
@@ -197,6 +227,53 @@ class AccountRemovalTest extends AccountFleet {
         .filteredOn(InvitationInfo::linkDevice)
         .isNotEmpty()
         .allMatch(link -> link.revoked() || link.useCount() == 1);
+  }
+
+  /** Tries the device's storage keys at every offset of every file, free pages and WALs included. */
+  private List<Path> findFilesWithKey(String name, String accountKey) throws IOException {
+    Path dataDirectory = directory.resolve(name);
+    ByteString seed = DeviceKeys.loadIdentity(dataDirectory, null, new SecureRandom()).getSeed();
+    String text = AccountInvitations.TextKind.ACCOUNT_KEY.parse(accountKey).encode();
+    ByteString plaintext = ByteString.copyFromUtf8(text);
+    List<Path> matches = new ArrayList<>();
+    try (Stream<Path> files = Files.walk(dataDirectory)) {
+      for (Path file : files.filter(Files::isRegularFile).filter(each -> !each.startsWith(dataDirectory.resolve("native"))).toList()) {
+        byte[] content = Files.readAllBytes(file);
+        if (new String(content, StandardCharsets.ISO_8859_1).contains(text.substring(8, 80))
+            || Stream.of("dundb/stored-invitation", "dundb/stored-account-key")
+                .anyMatch(domain -> containsCiphertext(content, Hashes.computeHash(domain, seed), plaintext))) {
+          matches.add(file.getFileName());
+        }
+      }
+    }
+    return matches;
+  }
+
+  /** Compares the part of AES-GCM's key stream that covers the secret, so a fragment counts too. */
+  private static boolean containsCiphertext(byte[] content, ByteString key, ByteString plaintext) {
+    int nonceLength = 12;
+    int blockLength = 16;
+    int blockOffset = 48;
+    try {
+      Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
+      cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key.toByteArray(), "AES"));
+      for (int offset = 0; offset + nonceLength + blockOffset + blockLength <= content.length; offset++) {
+        byte[] stream =
+            cipher.doFinal(
+                ByteBuffer.allocate(blockLength).put(content, offset, nonceLength).putInt(2 + blockOffset / blockLength).array());
+        int index = 0;
+        while (index < blockLength
+            && (content[offset + nonceLength + blockOffset + index] ^ stream[index]) == plaintext.byteAt(blockOffset + index)) {
+          index++;
+        }
+        if (index == blockLength) {
+          return true;
+        }
+      }
+      return false;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   private static void copyDirectory(Path source, Path target) throws IOException {

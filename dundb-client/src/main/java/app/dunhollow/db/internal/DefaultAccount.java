@@ -119,7 +119,7 @@ final class DefaultAccount implements Account {
   @Override
   public List<String> removeDevice(String deviceId) {
     boolean isOnline = awaitExchange();
-    runCommand(commands -> commands.removeDevice(deviceId));
+    runCommand(commands -> commands.removeDevice(deviceId, isOnline));
     awaitResult(getRunner().whenSettled(), isOnline ? EFFECT_TIMEOUT : Duration.ZERO);
     return getRunner().listRemovedDevices();
   }

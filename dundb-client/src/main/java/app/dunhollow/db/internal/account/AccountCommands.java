@@ -60,10 +60,10 @@ public final class AccountCommands {
     ByteString encryptedKey = sync.getJoins().encryptKey(key);
     if (isActiveIn(key.getGroupId())) {
       checkKey(key);
-      groups.joinGroup(key, /* startsPaused= */ false);
+      groups.joinGroup(AccountInvitations.forDirectory(key), /* startsPaused= */ false);
       store.updateContent(file -> file.setEncryptedKey(encryptedKey));
     } else {
-      joinDirectory(key, encryptedKey);
+      joinDirectory(AccountInvitations.forDirectory(key), encryptedKey);
     }
     sync.getJoins().beginRestore(key, true);
   }
@@ -116,7 +116,8 @@ public final class AccountCommands {
     return AccountInvitations.TextKind.ACCOUNT_KEY.encode(Invitation.parse(newKey));
   }
 
-  public void removeDevice(String deviceId) {
+  /** Unless {@code isOnline}, the removal does not wait for the groups to catch up. */
+  public void removeDevice(String deviceId, boolean isOnline) {
     Directory directory = getDirectory();
     boolean isKnown =
         sync.getStatus().deviceIds().contains(deviceId)
@@ -133,7 +134,7 @@ public final class AccountCommands {
     if (directory.listedDevices.contains(device)) {
       checkRemovable(directory, device);
     }
-    sync.orderRemoval(device);
+    sync.orderRemoval(device, isOnline);
   }
 
   public void detachDevice() {

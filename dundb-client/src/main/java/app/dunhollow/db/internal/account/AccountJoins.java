@@ -87,6 +87,14 @@ final class AccountJoins {
     return accountKey;
   }
 
+  /** The directory's file never has the key, and a crash may have preceded that file. */
+  void resumeDirectoryJoin(GroupId directoryId) {
+    GroupStatus status = accountKey == null ? null : groups.findStatus(directoryId);
+    if (accountKey != null && (status == null || (status.state().isJoining() && !hasKey(directoryId)))) {
+      groups.joinGroup(AccountInvitations.forDirectory(accountKey), /* startsPaused= */ false);
+    }
+  }
+
   /** Erases the stored key if that is due, and returns the time at which to call this again. */
   long expireStoredKey(long nowMillis) {
     if (store.getContent().getEncryptedKey().isEmpty()) {
@@ -146,13 +154,7 @@ final class AccountJoins {
 
   /** A restart or a reload has discarded the key of a join in progress. */
   private void supplyKey(GroupId groupId, Directory directory) {
-    if (accountKey == null
-        || groups.callEngine(
-            groupId,
-            engine ->
-                engine
-                    .getMembership()
-                    .readReplica(replica -> replica.getGate().findAccountInvitation() != null))) {
+    if (accountKey == null || hasKey(groupId)) {
       return;
     }
     for (Invitation invitation : listRestores(groupId, directory)) {
@@ -166,6 +168,11 @@ final class AccountJoins {
         groups.joinGroup(invitation, /* startsPaused= */ false);
       }
     }
+  }
+
+  private boolean hasKey(GroupId groupId) {
+    return groups.callEngine(
+        groupId, engine -> engine.getMembership().readReplica(replica -> replica.getGate().findAccountInvitation() != null));
   }
 
   /** The registrations of present devices come first. */

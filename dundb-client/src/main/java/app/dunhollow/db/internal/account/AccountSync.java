@@ -157,9 +157,8 @@ public final class AccountSync {
     failure = null;
     new AccountErasure(groups, store).eraseFormerDirectories();
     GroupId directoryId = store.findDirectoryId();
-    Invitation accountKey = joins.findAccountKey();
-    if (directoryId != null && accountKey != null && groups.findStatus(directoryId) == null) {
-      groups.joinGroup(accountKey, /* startsPaused= */ false);
+    if (directoryId != null) {
+      joins.resumeDirectoryJoin(directoryId);
     }
     GroupStatus directoryStatus = directoryId == null ? null : groups.findStatus(directoryId);
     if (directoryId != null
@@ -210,13 +209,13 @@ public final class AccountSync {
   }
 
   /** Stores the order to remove {@code device} from all present groups. */
-  void orderRemoval(MachineId device) {
+  void orderRemoval(MachineId device, boolean awaitsCatchUp) {
     AccountFile.Removal.Builder removal =
         AccountFile.Removal.newBuilder().setDevice(device.bytes());
     groups.listGroupIds().forEach(groupId -> removal.addGroupIds(groupId.bytes()));
     store.retainRemovals((other, groupId) -> !other.equals(device));
     store.updateContent(file -> file.addRemovals(removal));
-    removalDeadlineMillis = getNowMillis() + REMOVAL_DELAY_MILLIS;
+    removalDeadlineMillis = getNowMillis() + (awaitsCatchUp ? REMOVAL_DELAY_MILLIS : 0);
     removedDevices.clear();
     errors.clear();
   }

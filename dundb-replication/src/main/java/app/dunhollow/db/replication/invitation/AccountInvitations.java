@@ -56,6 +56,12 @@ public final class AccountInvitations {
         membership.getFounding().getGroupId(), Invitation.NO_SECRET, donors, fallbacks.size());
   }
 
+  /** Returns {@code accountKey} in a form that leaves no secret in the directory's file or WAL. */
+  public static Invitation forDirectory(Invitation accountKey) {
+    JoinTicket ticket = createTicket(accountKey.withoutSecret().encode(), accountKey.getId());
+    return accountKey.withTicket(ticket.toBuilder().setRecovery(true).build(), accountKey);
+  }
+
   /** Returns the invitation of the registration {@code registrationId} of {@code accountKey}. */
   public static Invitation forRegistration(
       String donors, ByteString registrationId, Invitation accountKey) {

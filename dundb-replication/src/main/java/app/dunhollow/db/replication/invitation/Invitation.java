@@ -125,6 +125,11 @@ public final class Invitation {
     return ticket == null || hasAccountKey();
   }
 
+  /** Returns whether the join must end with a recovery, whose key this process lacks. */
+  public boolean lacksRecoveryKey() {
+    return ticket != null && ticket.getRecovery() && !hasAccountKey();
+  }
+
   /** Returns the content keys that the account's key has opened, sealed to the device. */
   public List<KeyShares> getSealedKeys() {
     return ticket == null ? List.of() : ticket.getKeysList();
@@ -195,13 +200,14 @@ public final class Invitation {
 
   private JoinTicket signTicket(MachineId joiner, int generation) {
     JoinTicket stored = requireNonNull(ticket);
-    return hasAccountKey()
-        ? stored.toBuilder()
-            .setSignature(
-                key.signHash(JoinProofs.computeAccountHash(groupId, getId(), joiner, generation)))
-            .setGeneration(generation)
-            .build()
-        : stored;
+    if (!hasAccountKey()) {
+      return stored;
+    }
+    ByteString hash =
+        stored.getRecovery()
+            ? JoinProofs.computeSignedHash(groupId, joiner, generation)
+            : JoinProofs.computeAccountHash(groupId, getId(), joiner, generation);
+    return stored.toBuilder().setSignature(key.signHash(hash)).setGeneration(generation).build();
   }
 
   /**

@@ -157,6 +157,7 @@ public final class Joiner {
         && InviterCommits.areHeld(state, invitation.getId())
         && membership.getRole(state.getSelf()) != null
         && !state.isUpgradeRequired()
+        && !invitation.lacksRecoveryKey()
         && !state.getDetachedItems().isTruncationDue()
         && !requireNonNull(state.getApplier()).isWaitingForKey(this::isGrantExpected)) {
       state.getGate().markJoined();

@@ -57,7 +57,7 @@ public final class JoinProofs {
     return generation;
   }
 
-  static ByteString computeSignedHash(GroupId groupId, MachineId device, int generation) {
+  public static ByteString computeSignedHash(GroupId groupId, MachineId device, int generation) {
     return Hashes.computeHash(
         "dundb/join-proof", groupId.bytes(), device.bytes(), encodeGeneration(generation));
   }

@@ -270,10 +270,10 @@ final class AccountCheck {
   private void orderRemoval(AccountDevice remover, AccountDevice lost) {
     world.trace.logEvent(remover + " removes " + lost);
     try {
-      remover.runCommand(commands -> commands.removeDevice(lost.getId().toString()));
+      remover.runCommand(commands -> commands.removeDevice(lost.getId().toString(), true));
     } catch (PermissionDeniedException e) {
       remover.runCommand(commands -> commands.restoreAccount(ledger.accountKey));
-      remover.runCommand(commands -> commands.removeDevice(lost.getId().toString()));
+      remover.runCommand(commands -> commands.removeDevice(lost.getId().toString(), true));
     }
   }
 
@@ -294,7 +294,7 @@ final class AccountCheck {
     // Without witnesses, seniority decides between two devices that remove each other.
     if (ledger.groups.stream().allMatch(group -> group.hosted) && choices.drawPercent(30)) {
       try {
-        lost.runCommand(commands -> commands.removeDevice(remover.getId().toString()));
+        lost.runCommand(commands -> commands.removeDevice(remover.getId().toString(), false));
         world.scheduler.advanceTime(MAX_FAULT_MILLIS);
         // Its own proposal could still reverse its removal, as far as it knows.
         keptGroupIds.addAll(lost.listVisibleGroupIds());
