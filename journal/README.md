@@ -87,6 +87,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Invitations and recovery keys on a device's disk](stored-secrets.md)
 - [Use limits](use-limits.md)
 - [Records that override seniority](witnessed-records.md)
+- [Accounts: one public key in every group](accounts.md)
 
 ## Hosts
 
