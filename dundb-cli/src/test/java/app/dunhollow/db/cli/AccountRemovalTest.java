@@ -1,16 +1,5 @@
 package app.dunhollow.db.cli;
 
-import app.dunhollow.db.replication.invitation.AccountInvitations;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import app.dunhollow.db.internal.files.DeviceKeys;
-import app.dunhollow.db.core.crypto.Hashes;
-import java.security.SecureRandom;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
-import javax.crypto.spec.SecretKeySpec;
-import javax.crypto.Cipher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,14 +11,25 @@ import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.InvitationInfo;
 import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.Role;
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.internal.files.DeviceKeys;
+import app.dunhollow.db.replication.invitation.AccountInvitations;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 
 /** What a removed member, a replaced key and the thief of a device cannot do. */
@@ -160,7 +160,10 @@ class AccountRemovalTest extends AccountFleet {
     writeNote(phone.createGroup("Home", SCHEMA), "first");
     assertThat(findFilesWithKey("phone", key)).isEmpty();
     try (ServerSocket silentProxy = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
-        Device offline = openDevice("restored", builder -> builder.proxy("socks5://127.0.0.1:" + silentProxy.getLocalPort()))) {
+        Device offline =
+            openDevice(
+                "restored",
+                builder -> builder.proxy("socks5://127.0.0.1:" + silentProxy.getLocalPort()))) {
       offline.getAccount().restore(key);
     }
     assertThat(findFilesWithKey("restored", key)).isNotEmpty();
@@ -229,7 +232,9 @@ class AccountRemovalTest extends AccountFleet {
         .allMatch(link -> link.revoked() || link.useCount() == 1);
   }
 
-  /** Tries the device's storage keys at every offset of every file, free pages and WALs included. */
+  /**
+   * Tries the device's storage keys at every offset of every file, free pages and WALs included.
+   */
   private List<Path> findFilesWithKey(String name, String accountKey) throws IOException {
     Path dataDirectory = directory.resolve(name);
     ByteString seed = DeviceKeys.loadIdentity(dataDirectory, null, new SecureRandom()).getSeed();
@@ -237,11 +242,17 @@ class AccountRemovalTest extends AccountFleet {
     ByteString plaintext = ByteString.copyFromUtf8(text);
     List<Path> matches = new ArrayList<>();
     try (Stream<Path> files = Files.walk(dataDirectory)) {
-      for (Path file : files.filter(Files::isRegularFile).filter(each -> !each.startsWith(dataDirectory.resolve("native"))).toList()) {
+      for (Path file :
+          files
+              .filter(Files::isRegularFile)
+              .filter(each -> !each.startsWith(dataDirectory.resolve("native")))
+              .toList()) {
         byte[] content = Files.readAllBytes(file);
         if (new String(content, StandardCharsets.ISO_8859_1).contains(text.substring(8, 80))
             || Stream.of("dundb/stored-invitation", "dundb/stored-account-key")
-                .anyMatch(domain -> containsCiphertext(content, Hashes.computeHash(domain, seed), plaintext))) {
+                .anyMatch(
+                    domain ->
+                        containsCiphertext(content, Hashes.computeHash(domain, seed), plaintext))) {
           matches.add(file.getFileName());
         }
       }
@@ -257,13 +268,19 @@ class AccountRemovalTest extends AccountFleet {
     try {
       Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
       cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key.toByteArray(), "AES"));
-      for (int offset = 0; offset + nonceLength + blockOffset + blockLength <= content.length; offset++) {
+      for (int offset = 0;
+          offset + nonceLength + blockOffset + blockLength <= content.length;
+          offset++) {
         byte[] stream =
             cipher.doFinal(
-                ByteBuffer.allocate(blockLength).put(content, offset, nonceLength).putInt(2 + blockOffset / blockLength).array());
+                ByteBuffer.allocate(blockLength)
+                    .put(content, offset, nonceLength)
+                    .putInt(2 + blockOffset / blockLength)
+                    .array());
         int index = 0;
         while (index < blockLength
-            && (content[offset + nonceLength + blockOffset + index] ^ stream[index]) == plaintext.byteAt(blockOffset + index)) {
+            && (content[offset + nonceLength + blockOffset + index] ^ stream[index])
+                == plaintext.byteAt(blockOffset + index)) {
           index++;
         }
         if (index == blockLength) {

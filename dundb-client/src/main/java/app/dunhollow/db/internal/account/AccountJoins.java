@@ -90,7 +90,8 @@ final class AccountJoins {
   /** The directory's file never has the key, and a crash may have preceded that file. */
   void resumeDirectoryJoin(GroupId directoryId) {
     GroupStatus status = accountKey == null ? null : groups.findStatus(directoryId);
-    if (accountKey != null && (status == null || (status.state().isJoining() && !hasKey(directoryId)))) {
+    if (accountKey != null
+        && (status == null || (status.state().isJoining() && !hasKey(directoryId)))) {
       groups.joinGroup(AccountInvitations.forDirectory(accountKey), /* startsPaused= */ false);
     }
   }
@@ -172,7 +173,11 @@ final class AccountJoins {
 
   private boolean hasKey(GroupId groupId) {
     return groups.callEngine(
-        groupId, engine -> engine.getMembership().readReplica(replica -> replica.getGate().findAccountInvitation() != null));
+        groupId,
+        engine ->
+            engine
+                .getMembership()
+                .readReplica(replica -> replica.getGate().findAccountInvitation() != null));
   }
 
   /** The registrations of present devices come first. */

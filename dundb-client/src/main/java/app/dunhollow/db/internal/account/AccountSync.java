@@ -16,7 +16,6 @@ import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.wire.AccountFile;
 import app.dunhollow.db.replication.membership.wire.DirectoryEntry;
 import com.google.protobuf.ByteString;

@@ -1,23 +1,24 @@
 package app.dunhollow.db.replication.membership;
 
-import app.dunhollow.db.replication.invitation.AccountInvitations;
-import org.junit.jupiter.api.BeforeEach;
-import com.google.protobuf.ByteString;
-import app.dunhollow.db.replication.feature.FeatureSet;
-import app.dunhollow.db.replication.invitation.Invitation;
-import app.dunhollow.db.replication.membership.wire.JoinProof;
-import app.dunhollow.db.replication.keys.KeyRing;
-import java.util.List;
-import app.dunhollow.db.core.id.MachineId;
-import org.junit.jupiter.params.ParameterizedTest;
-import app.dunhollow.db.replication.invitation.RecoveryKey;
-import app.dunhollow.db.replication.log.RefusedInputException;
-import java.util.Set;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.invitation.AccountInvitations;
+import app.dunhollow.db.replication.invitation.Invitation;
+import app.dunhollow.db.replication.invitation.RecoveryKey;
+import app.dunhollow.db.replication.keys.KeyRing;
+import app.dunhollow.db.replication.log.RefusedInputException;
+import app.dunhollow.db.replication.membership.wire.JoinProof;
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of registrations and direct links, also against modified machines. */
 class AccountKeyTest {
@@ -46,7 +47,8 @@ class AccountKeyTest {
     ControlReplica restored = group.admitDevice(restore, host);
 
     assertThat(host.getRoleOf(restored)).isEqualTo(role);
-    assertThat(host.membership.getMemberId(restored.getId())).isEqualTo(host.membership.getMemberId(phone.getId()));
+    assertThat(host.membership.getMemberId(restored.getId()))
+        .isEqualTo(host.membership.getMemberId(phone.getId()));
     assertThat(host.membership.isUnconfirmed(restored.getId())).isFalse();
     assertThat(restored.holdsKey(keyId)).isTrue();
   }
@@ -135,9 +137,13 @@ class AccountKeyTest {
     ByteString proof = stored.createJoinProof(stolen.getId(), 1);
     assertThat(decide(host, stolen.getId(), proof)).isInstanceOf(AdmissionDecision.Reject.class);
     ByteString replayed =
-        RefusedInputException.parseInput(JoinProof.parser(), proof).toBuilder().setInvitationId(second.getId()).build().toByteString();
+        RefusedInputException.parseInput(JoinProof.parser(), proof).toBuilder()
+            .setInvitationId(second.getId())
+            .build()
+            .toByteString();
     assertThat(decide(host, stolen.getId(), replayed)).isInstanceOf(AdmissionDecision.Reject.class);
-    assertThat(decide(host, stolen.getId(), first.createJoinProof(stolen.getId(), 1))).isInstanceOf(AdmissionDecision.Admit.class);
+    assertThat(decide(host, stolen.getId(), first.createJoinProof(stolen.getId(), 1)))
+        .isInstanceOf(AdmissionDecision.Admit.class);
   }
 
   @Test
@@ -145,7 +151,8 @@ class AccountKeyTest {
     ControlReplica reader = group.addMember(founder, Role.READER);
     Invitation restore = register(reader, key);
 
-    assertThat(group.createDevice().redeemInvitation(restore, reader)).isInstanceOf(AdmissionDecision.Defer.class);
+    assertThat(group.createDevice().redeemInvitation(restore, reader))
+        .isInstanceOf(AdmissionDecision.Defer.class);
     assertThat(reader.getRoleOf(forceAdmission(restore, reader))).isNull();
   }
 
@@ -172,7 +179,8 @@ class AccountKeyTest {
   private Invitation register(ControlReplica device, Invitation accountKey) {
     MachineId publicKey = accountKey.getKey().getId();
     AccountKeys keys = new AccountKeys(device.membership, device.getId());
-    device.appendRecord(keys.createRegistration(publicKey, device.getKeyRing().getHeadKeys(), group.random));
+    device.appendRecord(
+        keys.createRegistration(publicKey, device.getKeyRing().getHeadKeys(), group.random));
     return AccountInvitations.forRegistration(
         AccountInvitations.describeDonors(device.membership, device.getId()),
         requireNonNull(keys.findRegistrationId(publicKey)),
@@ -181,7 +189,9 @@ class AccountKeyTest {
 
   private void revokeKey(ControlReplica device) {
     device.appendRecord(
-        requireNonNull(new AccountKeys(device.membership, device.getId()).createRevocation(Set.of(key.getKey().getId()))));
+        requireNonNull(
+            new AccountKeys(device.membership, device.getId())
+                .createRevocation(Set.of(key.getKey().getId()))));
   }
 
   private ControlReplica linkDirectly(ControlReplica inviter) {
@@ -193,7 +203,8 @@ class AccountKeyTest {
 
   /** An unmodified donor refuses, and a modified one's admission has no effect. */
   private void assertEnded(Invitation restore, ControlReplica donor) {
-    assertThat(group.createDevice().redeemInvitation(restore, donor)).isInstanceOf(AdmissionDecision.Reject.class);
+    assertThat(group.createDevice().redeemInvitation(restore, donor))
+        .isInstanceOf(AdmissionDecision.Reject.class);
     assertThat(donor.getRoleOf(forceAdmission(restore, donor))).isNull();
   }
 
@@ -203,7 +214,8 @@ class AccountKeyTest {
     return device;
   }
 
-  private static AdmissionDecision decide(ControlReplica donor, MachineId joiner, ByteString proof) {
+  private static AdmissionDecision decide(
+      ControlReplica donor, MachineId joiner, ByteString proof) {
     return donor.membership.decideAdmission(donor.getId(), joiner, proof, List.of(), 0);
   }
 
