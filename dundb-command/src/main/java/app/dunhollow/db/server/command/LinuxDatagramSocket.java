@@ -168,6 +168,11 @@ public final class LinuxDatagramSocket implements NativeDatagramSocket {
 
   @Override
   public List<Datagram> receiveDatagrams() throws IOException {
+    return receiveDatagrams((source, destination, firstByte, byteCount) -> new byte[byteCount]);
+  }
+
+  @Override
+  public List<Datagram> receiveDatagrams(BufferSelector selector) throws IOException {
     Messages messages = RECEIVE_MESSAGES.get();
     int count = recvmmsg(descriptor, messages.address, MAX_RECEIVE_COUNT, 0, 0);
     if (count < 0) {
@@ -187,13 +192,16 @@ public final class LinuxDatagramSocket implements NativeDatagramSocket {
       // The kernel has replaced these capacities by the lengths.
       buffer.putInt(header + NAME_LENGTH_OFFSET, SocketStructs.ADDRESS_BYTES);
       buffer.putLong(header + CONTROL_LENGTH_OFFSET, SocketStructs.CONTROL_BYTES);
-      datagrams.add(
-          new Datagram(
-              SocketStructs.readAddress(buffer, body + ADDRESS_OFFSET),
-              hasPacketInfo ? SocketStructs.readPacketInfo(buffer, body + CONTROL_OFFSET) : null,
-              SocketStructs.readBytes(
-                  buffer, body + DATA_OFFSET, buffer.getInt(header + MESSAGE_LENGTH_OFFSET)),
-              nowNanos));
+      InetSocketAddress source = SocketStructs.readAddress(buffer, body + ADDRESS_OFFSET);
+      InetAddress destination =
+          hasPacketInfo ? SocketStructs.readPacketInfo(buffer, body + CONTROL_OFFSET) : null;
+      int byteCount = buffer.getInt(header + MESSAGE_LENGTH_OFFSET);
+      byte[] packet =
+          selector.selectBuffer(source, destination, buffer.get(body + DATA_OFFSET), byteCount);
+      if (packet != null) {
+        buffer.get(body + DATA_OFFSET, packet);
+        datagrams.add(new Datagram(source, destination, packet, nowNanos));
+      }
     }
     return datagrams;
   }

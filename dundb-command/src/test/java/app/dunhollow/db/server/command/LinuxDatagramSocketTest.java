@@ -8,6 +8,7 @@ import app.dunhollow.db.transport.TransportThreads;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.socket.BufferBudget;
+import app.dunhollow.db.transport.socket.Datagram;
 import app.dunhollow.db.transport.socket.NativeDatagramSocket;
 import app.dunhollow.db.transport.socket.SocketServer;
 import java.io.IOException;
@@ -17,11 +18,14 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +79,33 @@ class LinuxDatagramSocketTest {
           assertThat(receivePacket(client, target)).isEqualTo(expected);
         }
       }
+    }
+  }
+
+  @Test
+  @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void selectorDiscardsADatagramOrSuppliesItsArray() throws Exception {
+    try (DatagramChannel channel =
+            DatagramChannel.open()
+                .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        DatagramSocket client = new DatagramSocket()) {
+      channel.configureBlocking(false);
+      NativeDatagramSocket socket = LinuxDatagramSocket.wrapSocket(channel);
+      for (byte[] packet : List.of(new byte[] {1, 5}, new byte[] {2, 6, 7})) {
+        client.send(new DatagramPacket(packet, packet.length, channel.getLocalAddress()));
+      }
+      byte[] supplied = new byte[3];
+
+      List<Datagram> datagrams = List.of();
+      while (datagrams.isEmpty()) {
+        datagrams =
+            socket.receiveDatagrams(
+                (source, destination, firstByte, byteCount) ->
+                    firstByte == 2 && byteCount == 3 ? supplied : null);
+      }
+
+      assertThat(datagrams).hasSize(1);
+      assertThat(datagrams.get(0).packet()).isSameAs(supplied).containsExactly(2, 6, 7);
     }
   }
 

@@ -64,6 +64,7 @@ final class FairQueue {
   private final Executor turnExecutor;
   private final Clock clock;
   private final IntConsumer onDiscard;
+  private final PacketPool pool = new PacketPool(2 * CAPACITY);
   private final Runnable turnTask = this::runTurn;
   private final Map<Object, Share> sharesByKey = new HashMap<>();
 
@@ -93,13 +94,27 @@ final class FairQueue {
    * its earlier one is still full. That saves the packet's routing.
    */
   boolean tryDiscardEarly(PacketChannel source) {
-    arrivalCount++;
     Share share = sharesByHeavySource.isEmpty() ? null : sharesByHeavySource.get(source);
-    boolean full = share != null && isFull(share);
-    if (full) {
-      discardCount++;
+    if (share == null || !isFull(share)) {
+      return false;
     }
-    return full;
+    arrivalCount++;
+    discardCount++;
+    return true;
+  }
+
+  /** Like {@link #tryDiscardEarly} with the opposite result, for a packet that has been read. */
+  boolean tryAccept(PacketChannel source, byte[] packet) {
+    if (tryDiscardEarly(source)) {
+      pool.releaseArray(packet);
+      return false;
+    }
+    arrivalCount++;
+    return true;
+  }
+
+  PacketPool getPool() {
+    return pool;
   }
 
   /** Forwards {@code packet} from {@code source} to {@code destination} later, or discards it. */
@@ -115,6 +130,7 @@ final class FairQueue {
         sharesByHeavySource.clear();
       }
       sharesByHeavySource.put(source, share);
+      pool.releaseArray(packet);
     }
   }
 
@@ -211,6 +227,10 @@ final class FairQueue {
     }
     share.deficit += share.deficit <= 0 ? QUANTUM : 0;
     int cost = serveBatch(share);
+    if (share.items.isEmpty()) {
+      // As a new share, it would send its next packets one by one, ahead of the light users'.
+      share.deficit = Math.min(share.deficit, 0);
+    }
     if (share.deficit <= 0) {
       round.add(round.removeFirst());
     }
@@ -233,6 +253,10 @@ final class FairQueue {
     share.deficit -= cost;
     itemCount -= packets.size();
     first.action().handlePackets(first.channel(), packets);
+    // A connection keeps its packets until it can write them.
+    if (first.action().equals(SEND) && !first.channel().isReliable()) {
+      packets.forEach(pool::releaseArray);
+    }
     return cost;
   }
 

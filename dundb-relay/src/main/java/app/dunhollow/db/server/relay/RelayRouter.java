@@ -5,6 +5,7 @@ import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.relay.RelayPackets;
+import app.dunhollow.db.transport.socket.DatagramFilter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Random;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Classifies a relay's packets, and forwards them in a fair order. It does no I/O of its own.
  * Thread-safe.
  */
-final class RelayRouter implements PacketListener {
+final class RelayRouter implements PacketListener, DatagramFilter {
   /** Sources without a registration have this many shares, by their hash codes. */
   private static final int ANONYMOUS_SHARE_COUNT = 64;
 
@@ -48,12 +49,21 @@ final class RelayRouter implements PacketListener {
     queues = ThreadLocal.withInitial(() -> new FairQueue(getTurnExecutor.get(), clock, onDiscard));
   }
 
+  @Override
+  public byte @Nullable [] selectBuffer(PacketChannel channel, byte firstByte, int byteCount) {
+    if (firstByte != RelayPackets.getForwardedType(/* fromStream= */ false)) {
+      return new byte[byteCount];
+    }
+    FairQueue queue = queues.get();
+    return queue.tryDiscardEarly(channel) ? null : queue.getPool().acquireArray(byteCount);
+  }
+
   /** Modifies {@code packet}, and may keep it. */
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
     if (RelayPackets.isForwarded(packet)
         && !channel.isReliable()
-        && queues.get().tryDiscardEarly(channel)) {
+        && !queues.get().tryAccept(channel, packet)) {
       return;
     }
     long nowMillis = clock.getMonotonicMillis();

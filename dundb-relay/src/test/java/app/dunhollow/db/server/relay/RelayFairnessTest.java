@@ -3,17 +3,21 @@ package app.dunhollow.db.server.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.relay.RelayPackets;
 import app.dunhollow.db.transport.socket.NativeDatagramSocket;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A loop that reads and forwards in virtual time, in front of a socket buffer of 3,000 packets. */
 class RelayFairnessTest extends VirtualRelay {
@@ -39,7 +43,7 @@ class RelayFairnessTest extends VirtualRelay {
 
     Runnable createArrival() {
       Client dialer = dialers.get(random.nextInt(dialers.size()));
-      return () -> router.onPacket(dialer, packet.clone());
+      return () -> dialer.sendThroughFilter(packet);
     }
   }
 
@@ -80,6 +84,52 @@ class RelayFairnessTest extends VirtualRelay {
     assertThat(counts.getSum()).isGreaterThan(CAPACITY_PER_MILLI * DURATION_MILLIS * 7L / 10);
     // One turn is 8 packets.
     assertThat(counts.getMin() + 16).isGreaterThan(counts.getMax() * 9 / 10);
+  }
+
+  @Test
+  void heavyUsersSendInBatches() throws IOException {
+    List<User> heavy = new ArrayList<>();
+    while (heavy.size() < 1_000) {
+      heavy.add(new User(1));
+    }
+    Deque<Runnable> socket = new ArrayDeque<>();
+    for (int turn = 0; turn < 10_000; turn++) {
+      if (turn == 5_000) {
+        deliveredCount = 0;
+        batchCount = 0;
+      }
+      while (socket.size() < NativeDatagramSocket.MAX_RECEIVE_COUNT) {
+        socket.add(heavy.get(random.nextInt(heavy.size())).createArrival());
+      }
+      runTurn(socket);
+    }
+
+    // Each share may queue four packets.
+    assertThat((double) deliveredCount / batchCount).isGreaterThan(3.5);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Protocol.class)
+  void reusedArraysChangeNoPacket(Protocol machineProtocol) throws IOException {
+    Identity identity = Identity.generate(random);
+    Client machine = new Client(machineProtocol);
+    machine.register(identity, 1);
+    Client dialer = new Client(Protocol.DATAGRAM);
+    ByteString route = RelayPackets.createRoute(identity.getId(), ADDRESS.uri(), 0);
+    List<ByteString> expected = new ArrayList<>();
+
+    for (int index = 0; index < 1_000; index++) {
+      ByteString payload = Bytes.generateRandom(random, 500 + random.nextInt(3));
+      expected.add(payload);
+      dialer.sendThroughFilter(RelayPackets.wrapPacket(route, payload.toByteArray()));
+      while ((index == 999 || random.nextInt(10) == 0) && !turns.isEmpty()) {
+        turns.remove().run();
+      }
+    }
+
+    assertThat(machine.packets)
+        .extracting(packet -> ByteString.copyFrom(packet).substring(1 + RelayPackets.ROUTE_BYTES))
+        .isEqualTo(expected);
   }
 
   /** Returns the microseconds that the turn takes. */

@@ -57,6 +57,7 @@ class VirtualRelay {
   RelayRouter router;
   RelayAuthorizer authorizer;
   long deliveredCount;
+  long batchCount;
   private MeterRegistry meters;
 
   VirtualRelay() {
@@ -150,9 +151,25 @@ class VirtualRelay {
 
     @Override
     public void sendPacket(byte[] packet) {
-      packets.add(packet);
+      // A connection keeps the array, and a datagram socket copies it.
+      packets.add(isReliable() ? packet : packet.clone());
       deliveredCount++;
       receivedBytes += packet.length;
+    }
+
+    @Override
+    public void sendPackets(List<byte[]> batch) {
+      batchCount++;
+      batch.forEach(this::sendPacket);
+    }
+
+    /** Does what a native socket does with a datagram, and runs no turn. */
+    void sendThroughFilter(byte[] packet) {
+      byte[] buffer = router.selectBuffer(this, packet[0], packet.length);
+      if (buffer != null) {
+        System.arraycopy(packet, 0, buffer, 0, packet.length);
+        router.onPacket(this, buffer);
+      }
     }
 
     @Override

@@ -30,6 +30,10 @@ abstract class DatagramReader implements EventLoop.ReadinessHandler {
 
   abstract void handleFailure(IOException failure);
 
+  List<Datagram> receiveNatively(NativeDatagramSocket source) throws IOException {
+    return source.receiveDatagrams();
+  }
+
   static void configureSocket(DatagramChannel socket) throws IOException {
     socket.configureBlocking(false);
     socket.setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES);
@@ -53,7 +57,7 @@ abstract class DatagramReader implements EventLoop.ReadinessHandler {
       if (nativeSocket == null) {
         readDatagrams(buffers, datagrams);
       } else {
-        datagrams = nativeSocket.receiveDatagrams();
+        datagrams = receiveNatively(nativeSocket);
       }
     } catch (IOException e) {
       failure = e;

@@ -105,6 +105,19 @@ final class DatagramServer {
     }
 
     @Override
+    List<Datagram> receiveNatively(NativeDatagramSocket socket) throws IOException {
+      if (!(listener instanceof DatagramFilter filter)) {
+        return socket.receiveDatagrams();
+      }
+      return socket.receiveDatagrams(
+          (source, destination, firstByte, byteCount) ->
+              filter.selectBuffer(
+                  new AcceptedDatagramChannel(DatagramServer.this, source, destination),
+                  firstByte,
+                  byteCount));
+    }
+
+    @Override
     void handleDatagram(Datagram datagram) {
       listener.onPacket(
           new AcceptedDatagramChannel(

@@ -17,6 +17,12 @@ public interface NativeDatagramSocket {
 
   int MAX_RECEIVE_COUNT = 64;
 
+  /** See {@link DatagramFilter}. */
+  interface BufferSelector {
+    byte @Nullable [] selectBuffer(
+        InetSocketAddress source, @Nullable InetAddress destination, byte firstByte, int byteCount);
+  }
+
   /** Wraps a bound socket. */
   interface Factory {
     NativeDatagramSocket wrapSocket(DatagramChannel socket) throws IOException;
@@ -32,6 +38,11 @@ public interface NativeDatagramSocket {
 
   /** Returns at most {@link #MAX_RECEIVE_COUNT} datagrams, without waiting for any. */
   List<Datagram> receiveDatagrams() throws IOException;
+
+  /** Like {@link #receiveDatagrams()}, but may omit those that {@code selector} discards. */
+  default List<Datagram> receiveDatagrams(BufferSelector selector) throws IOException {
+    return receiveDatagrams();
+  }
 
   /** Makes all later UDP sockets of this process use {@code factory}, or with null none. */
   static void installFactory(@Nullable Factory factory) {
