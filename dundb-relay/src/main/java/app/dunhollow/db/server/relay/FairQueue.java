@@ -31,8 +31,8 @@ final class FairQueue {
   /** A share's turn, in packets of full size. One system call can send them. */
   private static final int QUANTUM = 8;
 
-  /** A light user's packets may come in pairs. */
-  private static final int MIN_SHARE_CAPACITY = 4;
+  /** A full turn, which is the cheapest to send, and so leaves each share the most. */
+  private static final int MIN_SHARE_CAPACITY = QUANTUM;
 
   /** Bounds the memory if every share is full. */
   private static final int MAX_ITEM_COUNT = 8 * CAPACITY;

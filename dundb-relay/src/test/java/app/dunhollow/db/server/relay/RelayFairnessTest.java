@@ -104,8 +104,8 @@ class RelayFairnessTest extends VirtualRelay {
       runTurn(socket);
     }
 
-    // Each share may queue four packets.
-    assertThat((double) deliveredCount / batchCount).isGreaterThan(3.5);
+    // Each share may queue a turn of 8 packets.
+    assertThat((double) deliveredCount / batchCount).isGreaterThan(7);
   }
 
   @ParameterizedTest

@@ -150,11 +150,12 @@ public final class RelayBenchCommand implements Callable<Integer> {
             .orElseThrow();
     System.out.printf(
         Locale.ROOT,
-        "rate %d: offered %d/s, forwarded %d/s; light users lost %.2f%%; relay %.2f cores%n",
+        "rate %d: offered %d/s, forwarded %d/s; light users lost %.2f%%; a heavy user got %d/s; relay %.2f cores%n",
         rate,
         counts.offeredCount() / phaseSeconds,
         counts.forwardedCount() / phaseSeconds,
         100 - 100.0 * counts.lightForwardedCount() / counts.lightOfferedCount(),
+        counts.heavyForwardedCount() / phaseSeconds / (RelayLoad.HEAVY_COUNT * threadCount),
         relay.getCpuTime().minus(startCpuTime).toNanos() / (double) durationNanos);
   }
 

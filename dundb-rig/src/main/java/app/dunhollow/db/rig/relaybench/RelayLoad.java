@@ -50,13 +50,14 @@ final class RelayLoad implements AutoCloseable {
    * @param lightOfferedCount those of the light users among them
    */
   record Counts(
-      long offeredCount, long forwardedCount, long lightOfferedCount, long lightForwardedCount) {
+      long offeredCount, long forwardedCount, long lightOfferedCount, long lightForwardedCount, long heavyForwardedCount) {
     Counts add(Counts other) {
       return new Counts(
           offeredCount + other.offeredCount,
           forwardedCount + other.forwardedCount,
           lightOfferedCount + other.lightOfferedCount,
-          lightForwardedCount + other.lightForwardedCount);
+          lightForwardedCount + other.lightForwardedCount,
+ heavyForwardedCount + other.heavyForwardedCount);
     }
   }
 
@@ -74,6 +75,7 @@ final class RelayLoad implements AutoCloseable {
   private long forwardedCount;
   private long lightOfferedCount;
   private long lightForwardedCount;
+  private long heavyForwardedCount;
   private int keepaliveIndex;
 
   RelayLoad(Address relay, int threadIndex, int machineCount, int packetBytes) throws IOException {
@@ -126,6 +128,7 @@ final class RelayLoad implements AutoCloseable {
     forwardedCount = 0;
     lightOfferedCount = 0;
     lightForwardedCount = 0;
+    heavyForwardedCount = 0;
     long startNanos = System.nanoTime();
     long dialedCount = 0;
     long lightCount = 0;
@@ -148,11 +151,12 @@ final class RelayLoad implements AutoCloseable {
       receivePackets();
     }
     long timelyCount = forwardedCount;
+    long timelyHeavyCount = heavyForwardedCount;
     long timelyOfferedCount = offeredCount;
     while (System.nanoTime() - startNanos < durationNanos + DRAIN_NANOS) {
       receivePackets();
     }
-    return new Counts(timelyOfferedCount, timelyCount, lightOfferedCount, lightForwardedCount);
+    return new Counts(timelyOfferedCount, timelyCount, lightOfferedCount, lightForwardedCount, timelyHeavyCount);
   }
 
   @Override
@@ -202,6 +206,7 @@ final class RelayLoad implements AutoCloseable {
     }
     forwardedCount++;
     lightForwardedCount += index < LIGHT_COUNT ? 1 : 0;
+    heavyForwardedCount += index >= LIGHT_COUNT && index < LIGHT_COUNT + HEAVY_COUNT ? 1 : 0;
     if (endpoint == index) {
       offerPacket(index, packet);
     } else if (RelayPackets.readInstance(routes[index]) == RelayPackets.ANY_INSTANCE) {
