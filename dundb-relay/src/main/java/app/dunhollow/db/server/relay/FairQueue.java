@@ -37,6 +37,12 @@ final class FairQueue {
   /** Bounds the memory if every share is full. */
   private static final int MAX_ITEM_COUNT = 8 * CAPACITY;
 
+  /**
+   * A light share regains one packet of its quantum in this time, so up to 100 packets a second go
+   * ahead of the round however long that takes.
+   */
+  private static final long MILLIS_PER_LIGHT_PACKET = 10;
+
   private static final Action SEND = PacketChannel::sendPackets;
 
   private static final int COST_PER_TURN = NativeDatagramSocket.MAX_RECEIVE_COUNT;
@@ -56,8 +62,24 @@ final class FairQueue {
     int deficit = QUANTUM;
     boolean prioritized;
 
-    Share(Object key) {
+    /** Whether a packet has exceeded its quantum. A share ends when its turn finds it empty. */
+    boolean heavy;
+
+    long refillMillis;
+
+    Share(Object key, long nowMillis) {
       this.key = key;
+      refillMillis = nowMillis;
+    }
+
+    /** Call before each packet is added. */
+    void refillQuantum(long nowMillis) {
+      long packetCount = (nowMillis - refillMillis) / MILLIS_PER_LIGHT_PACKET;
+      if (!heavy && packetCount > 0) {
+        deficit = (int) Math.min(QUANTUM, deficit + packetCount);
+        refillMillis += packetCount * MILLIS_PER_LIGHT_PACKET;
+      }
+      heavy |= items.size() >= deficit;
     }
   }
 
@@ -124,7 +146,7 @@ final class FairQueue {
       PacketChannel destination,
       byte[] packet,
       long nowMillis) {
-    Share share = getShare(shareKey);
+    Share share = getShare(shareKey, nowMillis);
     if (!tryAddItem(share, new Item(SEND, destination, packet, 1, nowMillis + MAX_DELAY_MILLIS))) {
       if (sharesByHeavySource.size() == CAPACITY) {
         sharesByHeavySource.clear();
@@ -146,16 +168,18 @@ final class FairQueue {
       long nowMillis) {
     arrivalCount++;
     tryAddItem(
-        getShare(shareKey), new Item(action, source, packet, cost, nowMillis + MAX_DELAY_MILLIS));
+        getShare(shareKey, nowMillis),
+        new Item(action, source, packet, cost, nowMillis + MAX_DELAY_MILLIS));
   }
 
-  private Share getShare(Object key) {
+  private Share getShare(Object key, long nowMillis) {
     Share share = sharesByKey.get(key);
     if (share == null) {
-      share = new Share(key);
+      share = new Share(key, nowMillis);
       sharesByKey.put(key, share);
       round.add(share);
     }
+    share.refillQuantum(nowMillis);
     return share;
   }
 

@@ -86,6 +86,44 @@ class RelayFairnessTest extends VirtualRelay {
     assertThat(counts.getMin() + 16).isGreaterThan(counts.getMax() * 9 / 10);
   }
 
+  /** The round then takes seconds, so a quantum per round would not cover the light user. */
+  @Test
+  void lightUserLosesNothingWhileSinglePacketsTakeMostOfTheLoop() throws IOException {
+    User light = new User(1);
+    List<User> others = new ArrayList<>();
+    while (others.size() < 3_000) {
+      others.add(new User(1));
+    }
+    int heavyCount = 300;
+    Deque<Runnable> socket = new ArrayDeque<>();
+    int lightCount = 0;
+    int singleIndex = 0;
+
+    // Each millisecond has one turn, of whose 8 sends the occasional users need 7.
+    for (int millis = 0; millis < 3 * DURATION_MILLIS; millis++) {
+      // By then the heavy users have spent their first quantum.
+      boolean started = millis >= DURATION_MILLIS;
+      if (started && millis % 20 == 0) {
+        socket.add(light.createArrival());
+        lightCount++;
+      }
+      for (int count = 0; started && count < 7; count++) {
+        singleIndex = (singleIndex + 1) % (others.size() - heavyCount);
+        socket.add(others.get(heavyCount + singleIndex).createArrival());
+      }
+      while (socket.size() < NativeDatagramSocket.MAX_RECEIVE_COUNT) {
+        socket.add(others.get(random.nextInt(heavyCount)).createArrival());
+      }
+      runTurn(socket);
+      scheduler.advanceTime(1);
+    }
+    while (!turns.isEmpty()) {
+      turns.remove().run();
+    }
+
+    assertThat(light.machine.packets).hasSize(lightCount);
+  }
+
   @Test
   void heavyUsersSendInBatches() throws IOException {
     List<User> heavy = new ArrayList<>();

@@ -155,7 +155,7 @@ public final class RelayBenchCommand implements Callable<Integer> {
         counts.offeredCount() / phaseSeconds,
         counts.forwardedCount() / phaseSeconds,
         100 - 100.0 * counts.lightForwardedCount() / counts.lightOfferedCount(),
-        counts.heavyForwardedCount() / phaseSeconds / (RelayLoad.HEAVY_COUNT * threadCount),
+        counts.heavyForwardedCount() / phaseSeconds / RelayLoad.HEAVY_COUNT / threadCount,
         relay.getCpuTime().minus(startCpuTime).toNanos() / (double) durationNanos);
   }
 

@@ -50,14 +50,18 @@ final class RelayLoad implements AutoCloseable {
    * @param lightOfferedCount those of the light users among them
    */
   record Counts(
-      long offeredCount, long forwardedCount, long lightOfferedCount, long lightForwardedCount, long heavyForwardedCount) {
+      long offeredCount,
+      long forwardedCount,
+      long lightOfferedCount,
+      long lightForwardedCount,
+      long heavyForwardedCount) {
     Counts add(Counts other) {
       return new Counts(
           offeredCount + other.offeredCount,
           forwardedCount + other.forwardedCount,
           lightOfferedCount + other.lightOfferedCount,
           lightForwardedCount + other.lightForwardedCount,
- heavyForwardedCount + other.heavyForwardedCount);
+          heavyForwardedCount + other.heavyForwardedCount);
     }
   }
 
@@ -156,7 +160,8 @@ final class RelayLoad implements AutoCloseable {
     while (System.nanoTime() - startNanos < durationNanos + DRAIN_NANOS) {
       receivePackets();
     }
-    return new Counts(timelyOfferedCount, timelyCount, lightOfferedCount, lightForwardedCount, timelyHeavyCount);
+    return new Counts(
+        timelyOfferedCount, timelyCount, lightOfferedCount, lightForwardedCount, timelyHeavyCount);
   }
 
   @Override
