@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SignatureCache;
 import app.dunhollow.db.core.net.Address;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.server.attachment.S3Bucket;
 import app.dunhollow.db.server.command.LinuxDatagramSocket;
 import app.dunhollow.db.server.command.ProxyOption;
 import app.dunhollow.db.server.command.ServerCommand;
@@ -68,6 +70,19 @@ public final class HostCommand extends ServerCommand {
           "Post the tokens of unconnected devices here when their groups change, with DUNDB_PUSH_BEARER_TOKEN if that is set.")
   private @Nullable String pushUrl;
 
+  @Option(
+      names = "--attachment-store",
+      paramLabel = "s3://BUCKET/PREFIX",
+      description =
+          "Store attachments once in this bucket, with the usual AWS credentials. Give all hosts the same.")
+  private @Nullable String attachmentStore;
+
+  @Option(
+      names = "--s3-endpoint",
+      paramLabel = "URL",
+      description = "The bucket's server, if it is not Amazon's.")
+  private @Nullable String s3Endpoint;
+
   @Mixin private final ProxyOption proxy = new ProxyOption();
 
   @Mixin private final MetricsOption metricsOption = new MetricsOption();
@@ -75,6 +90,9 @@ public final class HostCommand extends ServerCommand {
   @Override
   protected String start() {
     Address metrics = metricsOption.parseAddress();
+    if (s3Endpoint != null && attachmentStore == null) {
+      throw new InvalidRequestException("--s3-endpoint needs --attachment-store");
+    }
     PushReceiver pushReceiver =
         pushUrl == null
             ? null
@@ -90,7 +108,9 @@ public final class HostCommand extends ServerCommand {
     SignatureCache.setSlotCount(SIGNATURE_CACHE_SLOT_COUNT);
     NativeEd25519.installInBackground();
     LinuxDatagramSocket.install();
-    Host host = closeOnStop(new Host(options));
+    S3Bucket bucket =
+        attachmentStore == null ? null : closeOnStop(new S3Bucket(attachmentStore, s3Endpoint));
+    Host host = closeOnStop(new Host(options, bucket));
     if (pushReceiver != null) {
       host.setPushReceiver(pushReceiver);
     }
