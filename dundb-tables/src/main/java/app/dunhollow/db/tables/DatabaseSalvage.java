@@ -186,8 +186,9 @@ public final class DatabaseSalvage implements AutoCloseable {
             markWithheldKeys(manifests, idempotencyKeys);
           }
         });
-    target.getTableStore().updateDroppedTables();
-
+    SnapshotCausality causality = target.getMerger().createSnapshotCausality();
+    causality.markSalvaged();
+    target.getMerger().finishSnapshotRows(causality, /* initial= */ false);
     return !hasSkipped.get();
   }
 

@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal.engine;
 
+import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
@@ -257,6 +258,11 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
       purgeDroppedRows(tableId);
     }
     return tableId != null;
+  }
+
+  /** Replaces the next keys of {@code scan} by their hashes. */
+  synchronized void eraseKeys(TombstoneScan scan) {
+    transaction.eraseKeys(scan);
   }
 
   /** Deletes the next batch of the rows that {@code tableId} retains. */

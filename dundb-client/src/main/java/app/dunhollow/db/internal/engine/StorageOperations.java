@@ -1,5 +1,6 @@
 package app.dunhollow.db.internal.engine;
 
+import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.GroupStorage;
 import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.replication.StorageStatus;
@@ -53,6 +54,11 @@ public final class StorageOperations {
     boolean hasRows = true;
     while (hasRows) {
       hasRows = engine.getLock().callExclusively(this::deleteDroppedRows);
+    }
+    TombstoneScan scan =
+        engine.getLock().callExclusively(() -> new TombstoneScan(engine.getDatabase().getCatalog()));
+    while (scan.hasNext()) {
+      engine.getLock().runExclusively(() -> CommitReceipt.awaitReceipt(KeyEraser.eraseBatch(engine, scan)));
     }
     engine.getMembership().purge();
   }

@@ -127,7 +127,7 @@ class PurgeTest {
   }
 
   @Test
-  @ExpectedToFail("A deleted row keeps its primary key, so that a late write finds the deletion")
+  
   void leavesNoKeyOfADeletedRowInAnyFile() throws Exception {
     Group group = foundGroup();
     String key = generateValue();

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.tables.merge.TombstoneScan;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.attachment.AttachmentId;
@@ -341,6 +342,13 @@ public final class LocalTransaction {
     for (KeyedRow row : rows) {
       addRow(RowUpdate.forChange(tableId, row.key(), row.state(), tombstone));
     }
+  }
+
+  /** Replaces the next keys of {@code scan} by their hashes. It needs feature level 2. */
+  public void eraseKeys(TombstoneScan scan) {
+    savePendingRows();
+    TombstoneScan.Batch batch = scan.readBatch(store);
+    merger.eraseKeys(batch.tableId(), batch.tombstones(), encoder);
   }
 
   /** Adds the increments that a clone of this process has displaced. */

@@ -58,7 +58,10 @@ final class PendingRow {
   /** Stays encoded, because 100,000 decoded states would strain the heap. */
   private @Nullable ByteString metadata;
 
-  private int initialChecksum;
+  /** The state of a key that has no {@link #metadata}. */
+  private RowState erasedState = RowState.EMPTY;
+
+ private int initialChecksum;
   private Version initialVersion = Version.ZERO;
 
   /** The latest insert, if the table has a counter. */
@@ -138,6 +141,9 @@ final class PendingRow {
     if (metadata != null || initialRowNumber != null) {
       initialChecksum =
           rows.verifyRow(key, metadata, initialValueHashes, version -> initialVersion = version);
+    } else {
+      erasedState = rows.readErasedState(key);
+      initialVersion = erasedState.getHighestVersion();
     }
   }
 
@@ -148,7 +154,7 @@ final class PendingRow {
 
   /** Returns the row's former versions with its new values, which is all that the merge keeps. */
   private RowState decodeHeldState(TableRows rows) {
-    return rows.decodeState(metadata, row);
+    return metadata == null ? erasedState : rows.decodeState(metadata, row);
   }
 
   /** Deletes the row's former metadata, unless {@link #saveChange} will overwrite it. */

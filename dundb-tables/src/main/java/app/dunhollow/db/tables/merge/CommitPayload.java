@@ -42,6 +42,9 @@ public record CommitPayload(
    */
   static final int DERIVED_FORMAT = 7;
 
+  /** In place of a kind of base: the row's tombstone moves under the hash of its key. */
+  static final int ERASED_KEY_CODE = 5;
+
   /** A greater format byte belongs to a later release. */
   static final int LATEST_FORMAT = DERIVED_FORMAT;
 

@@ -98,6 +98,13 @@ public final class LostWrites {
     }
   }
 
+  /** Deletes the lost values and equal writes of a row. */
+  void deleteHistory(ByteString tableId, ByteString key) {
+    for (String table : List.of("_dundb_row_losses", "_dundb_equal_writes")) {
+      connection.execute("DELETE FROM " + table + " WHERE table_id = ? AND key = ?", tableId, key);
+    }
+  }
+
   /** Erases the sealed values of all records. A restored device then learns only that they lost. */
   public void eraseSealedValues() {
     for (List<Object> row : connection.queryRows("SELECT table_id, key FROM _dundb_row_losses")) {

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.InvalidSqlException;
@@ -43,6 +44,7 @@ public final class Merger {
   private final DropApplier drops;
   private final UnconvertedValues unconverted;
   private final MigrationBacklog migrationBacklog;
+ private final ErasedKeyMerge erasedKeys;
   private ChangedRows changedRows = new ChangedRows();
   private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
@@ -56,6 +58,7 @@ public final class Merger {
     this.drops = new DropApplier(store, isOwnAuthor, conflicts);
     this.unconverted = new UnconvertedValues(store, isOwnAuthor, conflicts);
     migrationBacklog = new MigrationBacklog(store);
+ erasedKeys = new ErasedKeyMerge(store, this::createBatchMerge);
   }
 
   public MigrationBacklog getMigrationBacklog() {
@@ -134,7 +137,8 @@ public final class Merger {
       }
     }
     mergeBatch(tableId, batch, isCovered);
-    store.updateDroppedTables();
+ erasedKeys.applyUnmatchedHashes(RepeatedRow.CAUSALITY);
+ store.updateDroppedTables();
   }
 
   /** Usually the receiver holds all of {@code state}, which then has no effect. */
@@ -214,8 +218,15 @@ public final class Merger {
   private void mergeRows(
       ByteString tableId, List<KeyedRow> rows, IntFunction<Causality> getCausality) {
     prepareForBatch(rows);
+    TableRows table = store.getRows(tableId);
+    if (table.getTable() == null) {
+      erasedKeys.recordHashes(tableId, rows);
+    }
     RowBatchMerge merge = createBatchMerge(tableId);
     merge.mergeRows(rows, getCausality);
+    for (int index = 0; index < rows.size() && table.hasErasedKeys(); index++) {
+      erasedKeys.applyTombstone(tableId, rows.get(index).key(), getCausality.apply(index));
+    }
     if (merge.hasFoundStoredRow()) {
       store.recordOverwrite();
     }
@@ -244,7 +255,7 @@ public final class Merger {
   public void mergeSortedRows(
       ByteString tableId, List<KeyedRow> rows, SnapshotCausality causality) {
     TableRows table = store.getRows(tableId);
-    if (table.mayHaveStatesBetween(rows.get(0), rows.get(rows.size() - 1))) {
+    if (table.getTable() == null || table.mayHaveStatesBetween(rows.get(0), rows.get(rows.size() - 1))) {
       mergeRows(tableId, rows, index -> causality);
       return;
     }
@@ -285,6 +296,31 @@ public final class Merger {
   public void mergeSnapshotRows(
       ByteString tableId, List<KeyedRow> rows, SnapshotCausality causality) {
     mergeRows(tableId, rows, index -> causality);
+  }
+
+  /**
+   * Call after the last rows of a snapshot or a salvage.
+   *
+   * @param initial whether the tables hold only those rows
+   */
+  public void finishSnapshotRows(SnapshotCausality causality, boolean initial) {
+    if (initial) {
+      erasedKeys.discardUnmatchedHashes();
+    }
+    causality.setHistories(Map.of());
+    erasedKeys.applyUnmatchedHashes(causality);
+    store.updateDroppedTables();
+  }
+
+  /** Keeps only the hashes of the keys of {@code tombstones}, and adds that to {@code encoder}. */
+  public void eraseKeys(ByteString tableId, List<KeyedRow> tombstones, PayloadEncoder encoder) {
+    List<RowUpdate> updates = new ArrayList<>();
+    for (KeyedRow row : tombstones) {
+      Version version = row.state().base().version();
+      encoder.addErasedKey(tableId, row.key(), version);
+      updates.addAll(ErasedKeyMerge.createUpdates(tableId, row.key(), version));
+    }
+    mergeUpdates(updates);
   }
 
   public void reportInvalidSnapshot(String reason) {

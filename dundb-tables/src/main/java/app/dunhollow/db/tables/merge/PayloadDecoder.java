@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.merge;
 
+import app.dunhollow.db.tables.row.ErasedKeys;
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -50,6 +51,10 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   private final List<Version> versions = new ArrayList<>();
   private ColumnLayout layout = new ColumnLayout(List.of());
   private int rowCount;
+
+ /** An erased key yields two changes. */
+ private @Nullable RowUpdate secondUpdate;
+
   private int valueCount;
 
   private PayloadDecoder(ByteString encodedRows, MachineId author, BigInteger commitCount) {
@@ -169,11 +174,16 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
 
   @Override
   public boolean hasNext() {
-    return reader.hasRemaining();
+    return secondUpdate != null || reader.hasRemaining();
   }
 
   @Override
   public RowUpdate next() {
+    if (secondUpdate != null) {
+      RowUpdate update = secondUpdate;
+      secondUpdate = null;
+      return update;
+    }
     checkData(++rowCount <= Limits.MAX_COMMIT_ROWS, "too many rows");
     ByteString tableId = readReference(tableIds, reader::copyBytes);
     ByteString key = reader.copyBytes();
@@ -182,7 +192,14 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
             && key.size() <= Limits.MAX_KEY_BYTES
             && !RowKeys.decodeKey(key).isEmpty(),
         "invalid table or key");
-    RowState change = new RowState(readBase(), readCells());
+    int code = reader.readIndex(Byte.MAX_VALUE);
+    if (code == CommitPayload.ERASED_KEY_CODE) {
+      checkData(ErasedKeys.isContent(RowKeys.decodeKey(key)), "an erased key is a number or a UUID");
+      List<RowUpdate> updates = ErasedKeyMerge.createUpdates(tableId, key, readVersion());
+      secondUpdate = updates.get(1);
+      return updates.get(0);
+    }
+    RowState change = new RowState(readBase(Base.Kind.fromCode(code)), readCells());
     Cell amounts =
         change.cells().isEmpty() ? null : change.cells().remove(Increments.AMOUNTS_COLUMN_ID);
     Cell repeated = change.cells().isEmpty() ? null : change.cells().remove(RepeatedRow.COLUMN_ID);
@@ -195,8 +212,7 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
         : update;
   }
 
-  private Base readBase() {
-    Base.Kind kind = Base.Kind.fromCode(reader.readIndex(Byte.MAX_VALUE));
+  private Base readBase(Base.Kind kind) {
     if (kind == Base.Kind.NONE) {
       return Base.NONE;
     }

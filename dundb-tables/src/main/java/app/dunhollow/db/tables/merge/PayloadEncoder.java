@@ -46,6 +46,7 @@ public final class PayloadEncoder {
   private final List<String> attachmentCandidates = new ArrayList<>(0);
   private int rowCount;
   private long valueCount;
+ private boolean hasErasedKey;
 
   public PayloadEncoder(MachineId author) {
     this.author = author;
@@ -96,6 +97,15 @@ public final class PayloadEncoder {
     }
   }
 
+  /** Appends the change that keeps the delete at {@code tombstone} only under the hash of {@code key}. */
+  void addErasedKey(ByteString tableId, ByteString key, Version tombstone) {
+    rowCount++;
+    hasErasedKey = true;
+    writeKey(tableId, key);
+    writer.writeNumber(CommitPayload.ERASED_KEY_CODE);
+    writeVersion(tombstone);
+  }
+
   /** See {@link CommitPayload#dependencies}. They do not count toward the limits. */
   public void setDependencies(List<SchemaChange> dependencies) {
     this.dependencies = dependencies;
@@ -143,7 +153,7 @@ public final class PayloadEncoder {
       prefix.writeNumber(CommitPayload.COUNTED_FORMAT);
       prefix.writeBytes(Bytes.wrap(commitCount.toByteArray()));
     }
-    if (versions.keySet().stream().anyMatch(RetainedRow::isDerived)) {
+    if (hasErasedKey || versions.keySet().stream().anyMatch(RetainedRow::isDerived)) {
       prefix.writeNumber(CommitPayload.DERIVED_FORMAT);
     }
     if (!dependencies.isEmpty()) {
@@ -183,11 +193,15 @@ public final class PayloadEncoder {
         "Changed value count of the transaction", valueCount, Limits.MAX_COMMIT_VALUES);
   }
 
-  private void writeRow(RowUpdate row) {
-    if (writeReference(tableIds, row.tableId())) {
-      writer.writeBytes(row.tableId());
+  private void writeKey(ByteString tableId, ByteString key) {
+    if (writeReference(tableIds, tableId)) {
+      writer.writeBytes(tableId);
     }
-    writer.writeBytes(row.key());
+    writer.writeBytes(key);
+  }
+
+  private void writeRow(RowUpdate row) {
+    writeKey(row.tableId(), row.key());
     Base base = row.change().base();
     writer.writeNumber(base.kind().getCode());
     if (base.kind() != Base.Kind.NONE) {

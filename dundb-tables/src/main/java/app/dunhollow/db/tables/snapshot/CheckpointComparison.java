@@ -172,10 +172,10 @@ final class CheckpointComparison implements TableComparison {
           row -> {
             long rowHash = hasher.hashRow(tableId, row.key());
             if (isChanged(rowHash)) {
-              hasher.visitChanges(
-                  rowHash,
-                  row.state(),
-                  change -> differs |= Arrays.binarySearch(sortedChanges, change) < 0);
+              // The row under the key's hash accounts for that tombstone.
+              Set<Long> erased = new HashSet<>();
+              hasher.visitChanges(rowHash, store.getRows(tableId).readErasedState(row.key()), erased::add);
+              hasher.visitChanges( rowHash, row.state(), change -> differs |= Arrays.binarySearch(sortedChanges, change) < 0 && !erased.contains(change));
             } else {
               difference -= hasher.sumChanges(rowHash, row.state());
             }

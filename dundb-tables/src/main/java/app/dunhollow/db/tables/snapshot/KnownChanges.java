@@ -82,7 +82,12 @@ final class KnownChanges {
       survey.scanRows(
           index,
           chunkIndex -> !equalChunks.get(chunkIndex),
-          (rangeIndex, row, history) -> stored.addRow(tableId, row.key(), row.state()));
+          (rangeIndex, row, history) -> {
+            RowState state = row.state();
+            // The row under the key's hash accounts for that tombstone.
+            boolean erased = state.base().equals(store.getRows(tableId).readErasedState(row.key()).base());
+            stored.addRow(tableId, row.key(), erased ? new RowState(Base.NONE, state.cells()) : state);
+          });
     }
     return contained.get();
   }

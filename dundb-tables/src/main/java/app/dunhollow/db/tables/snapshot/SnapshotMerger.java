@@ -166,7 +166,8 @@ public final class SnapshotMerger implements SnapshotInstaller {
     if (invalid || !hasEnded()) {
       return false;
     }
-    recordMarkedConflicts.run();
+    merger.finishSnapshotRows(causality, progress.getInitial());
+ recordMarkedConflicts.run();
     return true;
   }
 

@@ -133,6 +133,12 @@ public final class RowWriter {
     }
   }
 
+  /** Deletes, at once, the hidden state of {@code key}, whose record has {@code checksum}. */
+  public void deleteHiddenState(ByteString key, int checksum) {
+    checksums.replaceRow(checksum, 0);
+    deleteMetadata(key, null);
+  }
+
   /** Empties the application's table, after the caller has written a hidden state for each row. */
   public void deleteVisibleRows() {
     getApplicationTable().deleteAllRows();

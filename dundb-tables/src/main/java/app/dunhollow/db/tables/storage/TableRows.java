@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.storage;
 
+import app.dunhollow.db.tables.row.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -56,6 +57,8 @@ public final class TableRows {
   private @Nullable RowQueries queries;
   private @Nullable RowWriter writer;
   private boolean skipsDamagedRows;
+  private final ByteString erasedKeysId;
+  private @Nullable TableRows erasedKeys;
 
   TableRows(
       SqlConnection connection,
@@ -70,6 +73,7 @@ public final class TableRows {
     this.checksums = checksums;
     this.tableId = tableId;
     tableHash = RowChecksums.hashBytes(tableId);
+ erasedKeysId = ErasedKeys.invertTableId(tableId);
     this.table = table;
     this.dropMarks = dropMarks;
     shownValues = table == null ? null : new ShownValues(connection, table);
@@ -105,7 +109,7 @@ public final class TableRows {
    * searches the key index once per row, where a lookup and a write would search it twice.
    */
   public boolean tryAppendRows(List<KeyedRow> rows) {
-    if (!rows.get(0).state().isVisible()) {
+    if (!rows.get(0).state().isVisible() || hasErasedKeys()) {
       return false;
     }
     AtomicBoolean allNew = new AtomicBoolean(true);
@@ -120,8 +124,7 @@ public final class TableRows {
   /** Returns whether no key has a state, not even a tombstone. */
   public boolean isEmpty() {
     return connection.queryValue(
-            "SELECT 1 FROM _dundb_visible WHERE table_number = ?1 UNION ALL SELECT 1 FROM _dundb_hidden WHERE table_number = ?1",
-            ids.findNumber(tableId))
+            "SELECT 1 FROM _dundb_visible WHERE table_number = ?1 UNION ALL SELECT 1 FROM _dundb_hidden WHERE table_number IN (?1, ?2)", ids.findNumber(tableId), ids.findNumber(erasedKeysId))
         == null;
   }
 
@@ -186,9 +189,34 @@ public final class TableRows {
     findHiddenMetadata(
         rows.size(),
         index -> found[index] ? List.of() : List.of(rows.get(index).key()),
-        (stored, index) ->
-            visitor.accept(
-                new StoredRow(decodeHiddenState(rows.get(index).key(), stored), null), index));
+        (stored, index) -> {
+          found[index] = true;
+          visitor.accept(new StoredRow(decodeHiddenState(rows.get(index).key(), stored), null), index);
+        });
+    for (int index = 0; index < found.length && hasErasedKeys(); index++) {
+      RowState erased = found[index] ? RowState.EMPTY : readErasedState(rows.get(index).key());
+      if (!erased.isEmpty()) {
+        // No record of this table counts toward the sum of the checksums.
+        visitor.accept(new StoredRow(erased, null, 0), index);
+      }
+    }
+  }
+
+  /** Returns whether this table may have {@link ErasedKeys}. */
+  public boolean hasErasedKeys() {
+    return ids.findNumber(erasedKeysId) >= 0;
+  }
+
+  /** Returns the tombstone under the hash of {@code key}, or an empty state. */
+  public RowState readErasedState(ByteString key) {
+    if (!hasErasedKeys() || !ErasedKeys.isContent(RowKeys.decodeKey(key))) {
+      return RowState.EMPTY;
+    }
+    if (erasedKeys == null) {
+      erasedKeys = new TableRows(connection, ids, checksums, erasedKeysId, null, DropMarks.NONE);
+    }
+    RowState state = erasedKeys.readState(ErasedKeys.hashKey(tableId, key));
+    return ErasedKeys.isPlainTombstone(state) ? state : RowState.EMPTY;
   }
 
   /** Looks up the metadata of visible rows by row number; see {@link BatchedLookup#findRows}. */
@@ -271,10 +299,7 @@ public final class TableRows {
    * Returns false only if no key from that of {@code first} to that of {@code last} has a state.
    */
   public boolean mayHaveStatesBetween(KeyedRow first, KeyedRow last) {
-    if (!hasStates()) {
-      return false;
-    }
-    if (table != null) {
+    if (!hasStates() || hasErasedKeys()) { return hasErasedKeys(); } if (table != null) {
       List<Object> bounds = new ArrayList<>(first.keyValues());
       bounds.addAll(last.keyValues());
       if (!table.acceptsKey(first.keyValues())
