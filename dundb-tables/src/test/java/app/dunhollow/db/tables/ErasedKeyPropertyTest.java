@@ -1,25 +1,27 @@
 package app.dunhollow.db.tables;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import java.nio.file.Path;
-import java.util.List;
-import app.dunhollow.db.core.state.SnapshotSource;
-import java.util.LinkedHashMap;
-import org.junit.jupiter.api.AfterEach;
-import app.dunhollow.db.core.state.TableComparison;
-import java.util.HashSet;
-import java.util.Map;
-import app.dunhollow.db.tables.snapshot.TestSnapshot;
-import org.junit.jupiter.api.io.TempDir;
-import com.google.protobuf.ByteString;
-import java.util.Set;
-import app.dunhollow.db.tables.sql.ParsedStatement;
-import app.dunhollow.db.tables.row.ErasedKeys;
-import java.math.BigInteger;
-import org.junit.jupiter.params.ParameterizedTest;
-import app.dunhollow.db.tables.merge.TombstoneScan;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.core.state.TableComparison;
+import app.dunhollow.db.tables.merge.TombstoneScan;
+import app.dunhollow.db.tables.row.ErasedKeys;
+import app.dunhollow.db.tables.snapshot.TestSnapshot;
+import app.dunhollow.db.tables.sql.ParsedStatement;
+import com.google.protobuf.ByteString;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Hashing the keys of deleted rows must change no row, in any order of commits and snapshots. */
 class ErasedKeyPropertyTest {
   private static final String SELECT_ROWS = "SELECT * FROM guests ORDER BY email";
@@ -38,7 +40,10 @@ class ErasedKeyPropertyTest {
   void rowsEqualThoseOfADeviceThatIgnoresTheErasures(long seed, @TempDir Path directory) {
     cluster = new TestCluster(directory, seed, 7);
     List<TestDevice> writers = cluster.devices.subList(0, 3);
-    writers.get(0).execute("CREATE TABLE guests (email TEXT PRIMARY KEY, a INTEGER, n INTEGER COUNTER DEFAULT 0)");
+    writers
+        .get(0)
+        .execute(
+            "CREATE TABLE guests (email TEXT PRIMARY KEY, a INTEGER, n INTEGER COUNTER DEFAULT 0)");
     for (int index = 0; index < writers.size(); index++) {
       cluster.syncDevice(writers.get(index), writers);
       references.put(writers.get(index), cluster.devices.get(3 + index));
@@ -72,8 +77,15 @@ class ErasedKeyPropertyTest {
     switch (cluster.random.nextInt(8)) {
       case 0 -> device.execute("INSERT OR IGNORE" + insert);
       case 1, 2 -> device.execute("REPLACE" + insert);
-      case 3 -> device.runTransaction(transaction -> transaction.seed(ParsedStatement.parse("INSERT" + insert), List.of()));
-      case 4 -> device.execute("UPDATE guests SET " + cluster.pickOne(List.of("a = " + value, "n = n + 1")) + " WHERE email = " + key);
+      case 3 ->
+          device.runTransaction(
+              transaction -> transaction.seed(ParsedStatement.parse("INSERT" + insert), List.of()));
+      case 4 ->
+          device.execute(
+              "UPDATE guests SET "
+                  + cluster.pickOne(List.of("a = " + value, "n = n + 1"))
+                  + " WHERE email = "
+                  + key);
       default -> device.execute("DELETE FROM guests WHERE email = " + key);
     }
   }
@@ -83,12 +95,21 @@ class ErasedKeyPropertyTest {
     for (TombstoneScan scan = new TombstoneScan(device.database.getCatalog()); scan.hasNext(); ) {
       device.runTransaction(transaction -> transaction.eraseKeys(scan));
     }
-    device.commits.stream().skip(commitCount).forEach(output -> erasures.add(new TestCluster.Commit(device.id, output)));
+    device.commits.stream()
+        .skip(commitCount)
+        .forEach(output -> erasures.add(new TestCluster.Commit(device.id, output)));
     ByteString tableId = device.database.getCatalog().getTable("guests").getId();
-    device.database.getTableStore().getRows(tableId).scanStates((key, state) -> assertThat(ErasedKeys.isPlainTombstone(state)).isFalse());
+    device
+        .database
+        .getTableStore()
+        .getRows(tableId)
+        .scanStates((key, state) -> assertThat(ErasedKeys.isPlainTombstone(state)).isFalse());
   }
 
-  /** A checkpoint of {@code builder} must draw no objection from a {@code verifier} that has more commits. */
+  /**
+   * A checkpoint of {@code builder} must draw no objection from a {@code verifier} that has more
+   * commits.
+   */
   private void assertLaterCommitsExplainTheTables(TestDevice verifier, TestDevice builder) {
     List<ByteString> chunks = TestSnapshot.build(builder, 100).chunks();
     cluster.syncDevice(verifier, List.of(builder));
@@ -96,14 +117,19 @@ class ErasedKeyPropertyTest {
     laterCommits.removeAll(cluster.getHeldCommits(builder));
     try (SnapshotSource source = verifier.database.openSnapshot(100)) {
       TableComparison comparison = requireNonNull(source.beginComparison());
-      laterCommits.forEach(commit -> comparison.addLaterCommit(commit.author(), commit.output().payload()));
-      chunks.stream().skip(1).forEach(comparison.addCheckpoint(chunks.get(0), BigInteger.TEN.pow(9)));
+      laterCommits.forEach(
+          commit -> comparison.addLaterCommit(commit.author(), commit.output().payload()));
+      chunks.stream()
+          .skip(1)
+          .forEach(comparison.addCheckpoint(chunks.get(0), BigInteger.TEN.pow(9)));
       assertThat(comparison.finish()).isEqualTo(TableComparison.Result.EQUAL);
       assertThat(
               source.isDerivableFrom(
                   chunks,
                   BigInteger.TEN.pow(9),
-                  visitor -> laterCommits.forEach(commit -> visitor.accept(commit.author(), commit.output().payload()))))
+                  visitor ->
+                      laterCommits.forEach(
+                          commit -> visitor.accept(commit.author(), commit.output().payload()))))
           .isTrue();
     }
   }

@@ -1,6 +1,5 @@
 package app.dunhollow.db.internal.engine;
 
-import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.QueryResult;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.Transaction;
@@ -23,6 +22,7 @@ import app.dunhollow.db.tables.capture.MigrationOutcome;
 import app.dunhollow.db.tables.capture.MigrationStatement;
 import app.dunhollow.db.tables.capture.SavepointStack;
 import app.dunhollow.db.tables.capture.SchemaScope;
+import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.storage.MemoryBudget;

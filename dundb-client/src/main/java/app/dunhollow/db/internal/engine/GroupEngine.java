@@ -110,14 +110,14 @@ public final class GroupEngine {
             });
     lateRows = new LateRowMigrator(this, database, machine.environment().random());
     DropPurger purger = new DropPurger(this, database, machine);
- KeyEraser keyEraser = new KeyEraser(this);
+    KeyEraser keyEraser = new KeyEraser(this);
     ReplicaListener replicaListener =
         new ReplicaListener() {
           @Override
           public void onStatusChanged(ReplicaStatus status) {
             listener.onStatusChanged().run();
             purger.handleStatus(status);
- keyEraser.handleStatus(status);
+            keyEraser.handleStatus(status);
             lateRows.scheduleIfDue();
             repair.handleStatus(status);
             scheduleWalErasure();

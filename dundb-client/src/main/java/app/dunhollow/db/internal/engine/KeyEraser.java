@@ -1,27 +1,31 @@
 package app.dunhollow.db.internal.engine;
 
-import app.dunhollow.db.replication.membership.Retention;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.replication.JoinState;
-import java.util.concurrent.CompletableFuture;
-import app.dunhollow.db.replication.state.CheckpointStore;
-import app.dunhollow.db.replication.engine.Replica;
-import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.ReplicaStatus;
+import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.membership.Retention;
+import app.dunhollow.db.replication.proto.CheckpointState;
+import app.dunhollow.db.replication.state.CheckpointStore;
+import app.dunhollow.db.tables.merge.TombstoneScan;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import app.dunhollow.db.tables.merge.TombstoneScan;
-import org.jspecify.annotations.Nullable;
+
 /**
  * Replaces the keys of deleted rows by their hashes, unless they are numbers or UUIDs. The most
- * senior admin's devices do so after each new checkpoint, because no demotion can void their commits.
+ * senior admin's devices do so after each new checkpoint, because no demotion can void their
+ * commits.
  */
 final class KeyEraser {
   private static final Logger LOG = LoggerFactory.getLogger(KeyEraser.class);
 
   private final GroupEngine engine;
 
-  /** The start of the checkpoints' period at the latest scan or else at the first status; or null. */
+  /**
+   * The start of the checkpoints' period at the latest scan or else at the first status; or null.
+   */
   private @Nullable Long periodStartMillis;
 
   private boolean scanning;

@@ -1,12 +1,12 @@
 package app.dunhollow.db.internal.engine;
 
-import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.GroupStorage;
 import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.replication.StorageStatus;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.state.CheckpointStore;
+import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.tables.schema.Catalog;
 import com.google.protobuf.ByteString;
 import java.nio.file.Path;
@@ -56,9 +56,13 @@ public final class StorageOperations {
       hasRows = engine.getLock().callExclusively(this::deleteDroppedRows);
     }
     TombstoneScan scan =
-        engine.getLock().callExclusively(() -> new TombstoneScan(engine.getDatabase().getCatalog()));
+        engine
+            .getLock()
+            .callExclusively(() -> new TombstoneScan(engine.getDatabase().getCatalog()));
     while (scan.hasNext()) {
-      engine.getLock().runExclusively(() -> CommitReceipt.awaitReceipt(KeyEraser.eraseBatch(engine, scan)));
+      engine
+          .getLock()
+          .runExclusively(() -> CommitReceipt.awaitReceipt(KeyEraser.eraseBatch(engine, scan)));
     }
     engine.getMembership().purge();
   }

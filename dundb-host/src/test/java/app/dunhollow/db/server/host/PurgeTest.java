@@ -127,17 +127,60 @@ class PurgeTest {
   }
 
   @Test
-  
   void leavesNoKeyOfADeletedRowInAnyFile() throws Exception {
     Group group = foundGroup();
     String key = generateValue();
     group.execute(INSERT, key, "");
     group.execute("DELETE FROM notes");
-    Instant purgedAt = Instant.now();
-    group.purge();
-    waitUntilErased(group, purgedAt);
+    purgeAndWait(group);
 
     assertThat(findFiles(readFiles(), key)).isEmpty();
+  }
+
+  @Test
+  void deletesTheRowOfAnErasedKeyOnAReturningWriter() throws Exception {
+    Group founder = foundGroup();
+    String key = generateValue();
+    founder.execute(INSERT, key, "old");
+    founder.execute(INSERT, "inserted again", "old");
+    Group member = openDevice("device-1").joinGroup(founder.createInvitation().text());
+    member.awaitWritable(TIMEOUT);
+    hosts.forEach(Host::close);
+    hosts.clear();
+    member.execute(UPDATE, "edited", key);
+    devices.remove(1).close();
+    startHosts();
+    founder.execute("DELETE FROM notes");
+    purgeAndWait(founder);
+    founder.execute("INSERT OR IGNORE INTO notes VALUES ('inserted again', 'new')");
+
+    Group returned = openDevice("device-1").getGroup(groupId.toString());
+    waitUntil(() -> returned.query("SELECT * FROM notes WHERE body = 'new'").rows().size() == 1);
+    returned.awaitReplicated(TIMEOUT);
+    founder.awaitCaughtUp(TIMEOUT);
+
+    assertThat(returned.getConflicts()).hasSize(1);
+    for (Group group : List.of(founder, returned)) {
+      assertThat(group.query("SELECT * FROM notes").rows()).hasSize(1);
+    }
+    Instant purgedAt = purgeAndWait(founder);
+    waitUntilErased(returned, purgedAt);
+    assertThat(findFiles(readFiles(), key)).isEmpty();
+  }
+
+  @Test
+  void erasesTheKeyOfADeletedRowWithoutAPurge() throws Exception {
+    Group group = foundGroup();
+    String key = generateValue();
+    group.execute(INSERT, key, "");
+    group.execute("DELETE FROM notes");
+    waitUntil(() -> Objects.equals(group.getStatus().featureLevel(), 2));
+
+    group.setRetention(Duration.ofSeconds(1));
+
+    while (!findFiles(readFiles(), key).isEmpty()) {
+      Thread.sleep(200);
+    }
   }
 
   @Test
@@ -163,9 +206,7 @@ class PurgeTest {
     devices.remove(1).close();
     startHosts();
     founder.migrate("delete-done", "DELETE FROM notes WHERE body = 'done'");
-    Instant purgedAt = Instant.now();
-    founder.purge();
-    waitUntilErased(founder, purgedAt);
+    purgeAndWait(founder);
 
     Group returned = openDevice("device-1").getGroup(groupId.toString());
     returned.awaitReplicated(TIMEOUT);
@@ -183,9 +224,7 @@ class PurgeTest {
     group.execute(INSERT, "row", value);
     waitUntil(() -> Objects.equals(group.getStatus().featureLevel(), 2));
     group.migrate("delete-all", "DELETE FROM notes");
-    Instant purgedAt = Instant.now();
-    group.purge();
-    waitUntilErased(group, purgedAt);
+    purgeAndWait(group);
 
     assertThat(findFiles(readFiles(), value)).isEmpty();
   }
@@ -233,15 +272,19 @@ class PurgeTest {
   /** Puts a value in every kind of record that can outlive its row. */
   private void writeHistory(String keptValue) throws InterruptedException {
     Group founder = foundGroup();
-    founder.execute(INSERT, "deleted", addErasedValue("deleted row"));
+    founder.execute(INSERT, addErasedValue("key of a deleted row"), addErasedValue("deleted row"));
     founder.execute(INSERT, "updated", addErasedValue("overwritten value"));
-    founder.execute(INSERT, "contended", "");
+    String contendedKey = addErasedValue("key of a row with a conflict");
+    founder.execute(INSERT, contendedKey, "");
     founder.execute(
         INSERT,
         "large",
         addErasedValue("large row")
             + Stream.generate(this::generateValue).limit(20_000).collect(Collectors.joining()));
-    founder.execute("INSERT INTO drafts VALUES ('draft', ?)", addErasedValue("dropped table"));
+    founder.execute(
+        "INSERT INTO drafts VALUES (?, ?)",
+        addErasedValue("key in a dropped table"),
+        addErasedValue("dropped table"));
     founder.executeBatch(
         "request",
         List.of(
@@ -257,8 +300,8 @@ class PurgeTest {
     groups.forEach(group -> group.awaitReplicated(TIMEOUT));
     hosts.forEach(Host::close);
     hosts.clear();
-    groups.get(1).execute(UPDATE, addErasedValue("first concurrent value"), "contended");
-    groups.get(2).execute(UPDATE, addErasedValue("second concurrent value"), "contended");
+    groups.get(1).execute(UPDATE, addErasedValue("first concurrent value"), contendedKey);
+    groups.get(2).execute(UPDATE, addErasedValue("second concurrent value"), contendedKey);
     startHosts();
     waitUntil(() -> groups.stream().anyMatch(group -> !group.getConflicts().isEmpty()));
     groups.forEach(group -> group.awaitReplicated(TIMEOUT));
@@ -427,6 +470,13 @@ class PurgeTest {
                             null,
                             null,
                             FeatureSet.ALL))));
+  }
+
+  private static Instant purgeAndWait(Group group) throws InterruptedException {
+    Instant purgedAt = Instant.now();
+    group.purge();
+    waitUntilErased(group, purgedAt);
+    return purgedAt;
   }
 
   private static void waitUntilErased(Group group, Instant time) throws InterruptedException {

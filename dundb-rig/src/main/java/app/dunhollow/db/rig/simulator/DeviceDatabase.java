@@ -122,6 +122,11 @@ final class DeviceDatabase {
     return String.valueOf(runQuery(sql).rows().get(0)[0]);
   }
 
+  boolean hasErasedItemKey() {
+    CatalogTable table = database.getCatalog().findTable(Schema.ITEMS);
+    return table != null && database.getTableStore().getRows(table.getId()).hasErasedKeys();
+  }
+
   boolean hasItemColumn(String column) {
     return runQuery("SELECT * FROM items").columns().contains(column);
   }
@@ -172,7 +177,7 @@ final class DeviceDatabase {
     for (@Nullable Object[] values : result.rows()) {
       Map<String, Long> cells = new TreeMap<>();
       for (int index = 0; index < values.length; index++) {
-        if (values[index] != null) {
+        if (values[index] != null && !result.columns().get(index).equals(Schema.KEY_TEXT_COLUMN)) {
           cells.put(result.columns().get(index), (Long) values[index]);
         }
       }

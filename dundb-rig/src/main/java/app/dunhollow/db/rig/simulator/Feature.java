@@ -95,6 +95,8 @@ public enum Feature {
    * proposes a checkpoint, and a device returns from below the erased range with unsent writes.
    */
   COMPACTION(50),
+  /** With {@link #COMPACTION}, the key of an item includes a text, so its tombstone gets hashed. */
+  TEXT_KEYS(40),
   /** At the end, an admin deletes the group under faults. */
   DELETION(10);
 

@@ -152,6 +152,9 @@ final class FinalCheck {
 
   private void countStoredStates(SimulatedReplica replica) {
     world.trace.countStateIf(
+        replica instanceof DeviceReplica device && device.getDatabase().hasErasedItemKey(),
+        RareState.KEY_ERASED);
+    world.trace.countStateIf(
         world.features.containsKey(Feature.CORRUPTION)
             && replica.readRecords(RecordType.LOG, LogRecord.parser()).stream()
                 .anyMatch(LogRecord::getSubstituted),

@@ -19,7 +19,17 @@ final class Schema {
           "CREATE TABLE items (id INTEGER PRIMARY KEY, a INTEGER, b INTEGER)",
           formatCreateTable(getNotesTable(0)));
 
+  /** The second key column with {@link Feature#TEXT_KEYS}. It has one value. */
+  static final String KEY_TEXT_COLUMN = "kind";
+
   private Schema() {}
+
+  /** Returns the founding statement {@code sql} for {@link Feature#TEXT_KEYS}. */
+  static String addKeyText(String sql) {
+    return sql.startsWith("CREATE TABLE " + ITEMS)
+        ? "CREATE TABLE items (id INTEGER, kind TEXT DEFAULT 'item', a INTEGER, b INTEGER, PRIMARY KEY (id, kind))"
+        : sql;
+  }
 
   static String getNotesTable(int index) {
     return "notes_" + index;

@@ -96,6 +96,10 @@ final class SimulatedDevice extends SimulatedMachine {
     world.trace.logEvent(
         founder + " founds a group " + (fleet == null ? "without" : "with") + " hosts");
     List<String> statements = new ArrayList<>(Schema.FOUNDING_STATEMENTS);
+    if (world.features.containsKey(Feature.TEXT_KEYS)
+        && world.features.containsKey(Feature.COMPACTION)) {
+      statements.replaceAll(Schema::addKeyText);
+    }
     if (world.features.containsKey(Feature.MIGRATIONS)) {
       statements.add(MigratedTable.formatFoundingStatement());
       group.rowChecker.expectMigratedTable();

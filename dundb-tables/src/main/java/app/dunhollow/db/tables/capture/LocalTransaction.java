@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.capture;
 
-import app.dunhollow.db.tables.merge.TombstoneScan;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.attachment.AttachmentId;
@@ -16,6 +15,7 @@ import app.dunhollow.db.tables.merge.EqualWrites;
 import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.merge.PayloadEncoder;
 import app.dunhollow.db.tables.merge.RowUpdate;
+import app.dunhollow.db.tables.merge.TombstoneScan;
 import app.dunhollow.db.tables.position.PositionGenerator;
 import app.dunhollow.db.tables.query.StatementResult;
 import app.dunhollow.db.tables.row.Base;

@@ -61,7 +61,7 @@ final class PendingRow {
   /** The state of a key that has no {@link #metadata}. */
   private RowState erasedState = RowState.EMPTY;
 
- private int initialChecksum;
+  private int initialChecksum;
   private Version initialVersion = Version.ZERO;
 
   /** The latest insert, if the table has a counter. */

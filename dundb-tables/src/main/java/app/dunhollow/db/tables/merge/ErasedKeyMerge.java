@@ -1,22 +1,27 @@
 package app.dunhollow.db.tables.merge;
 
+import static java.util.Objects.requireNonNull;
+
+import app.dunhollow.db.tables.row.Base;
+import app.dunhollow.db.tables.row.ErasedKeys;
+import app.dunhollow.db.tables.row.KeyedRow;
+import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.storage.TableRows;
+import app.dunhollow.db.tables.storage.TableStore;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import app.dunhollow.db.tables.storage.TableStore;
-import java.util.List;
-import app.dunhollow.db.tables.row.RowState;
 import java.util.HashSet;
-import app.dunhollow.db.tables.row.KeyedRow;
-import java.util.Set;
-import app.dunhollow.db.tables.row.Version;
-import app.dunhollow.db.tables.row.Base;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import app.dunhollow.db.tables.row.ErasedKeys;
-import app.dunhollow.db.tables.storage.TableRows;
+import java.util.Set;
 import java.util.function.Function;
-import static java.util.Objects.requireNonNull;
-/** Applies the tombstones under {@link ErasedKeys} to their rows, and deletes the records that they replace. */
+
+/**
+ * Applies the tombstones under {@link ErasedKeys} to their rows, and deletes the records that they
+ * replace.
+ */
 final class ErasedKeyMerge {
   private final TableStore store;
   private final Function<ByteString, RowBatchMerge> createMerge;
@@ -77,13 +82,17 @@ final class ErasedKeyMerge {
               table.findHiddenMetadata(
                   1,
                   index -> List.of(key),
-                  (stored, index) -> writer.deleteHiddenState(key, table.computeChecksum(key, erased))));
+                  (stored, index) ->
+                      writer.deleteHiddenState(key, table.computeChecksum(key, erased))));
       new LostWrites(store.getConnection()).deleteHistory(tableId, key);
     }
     store.recordOverwrite();
   }
 
-  /** Searches the tables for the keys of the hashes that have arrived without them, as in a snapshot. */
+  /**
+   * Searches the tables for the keys of the hashes that have arrived without them, as in a
+   * snapshot.
+   */
   void applyUnmatchedHashes(Causality causality) {
     for (ByteString tableId : List.copyOf(unmatchedHashes.keySet())) {
       Set<ByteString> hashes = requireNonNull(unmatchedHashes.remove(tableId));

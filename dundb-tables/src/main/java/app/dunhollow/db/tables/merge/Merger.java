@@ -1,12 +1,12 @@
 package app.dunhollow.db.tables.merge;
 
-import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
+import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
 import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.SchemaChange;
@@ -44,7 +44,7 @@ public final class Merger {
   private final DropApplier drops;
   private final UnconvertedValues unconverted;
   private final MigrationBacklog migrationBacklog;
- private final ErasedKeyMerge erasedKeys;
+  private final ErasedKeyMerge erasedKeys;
   private ChangedRows changedRows = new ChangedRows();
   private boolean hasLargeWrite;
   private boolean hasMergedGroupName;
@@ -58,7 +58,7 @@ public final class Merger {
     this.drops = new DropApplier(store, isOwnAuthor, conflicts);
     this.unconverted = new UnconvertedValues(store, isOwnAuthor, conflicts);
     migrationBacklog = new MigrationBacklog(store);
- erasedKeys = new ErasedKeyMerge(store, this::createBatchMerge);
+    erasedKeys = new ErasedKeyMerge(store, this::createBatchMerge);
   }
 
   public MigrationBacklog getMigrationBacklog() {
@@ -137,8 +137,8 @@ public final class Merger {
       }
     }
     mergeBatch(tableId, batch, isCovered);
- erasedKeys.applyUnmatchedHashes(RepeatedRow.CAUSALITY);
- store.updateDroppedTables();
+    erasedKeys.applyUnmatchedHashes(RepeatedRow.CAUSALITY);
+    store.updateDroppedTables();
   }
 
   /** Usually the receiver holds all of {@code state}, which then has no effect. */
@@ -255,7 +255,8 @@ public final class Merger {
   public void mergeSortedRows(
       ByteString tableId, List<KeyedRow> rows, SnapshotCausality causality) {
     TableRows table = store.getRows(tableId);
-    if (table.getTable() == null || table.mayHaveStatesBetween(rows.get(0), rows.get(rows.size() - 1))) {
+    if (table.getTable() == null
+        || table.mayHaveStatesBetween(rows.get(0), rows.get(rows.size() - 1))) {
       mergeRows(tableId, rows, index -> causality);
       return;
     }

@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.merge;
 
-import app.dunhollow.db.tables.row.ErasedKeys;
 import static app.dunhollow.db.tables.row.MalformedDataException.checkData;
 
 import app.dunhollow.db.core.id.Bytes;
@@ -10,6 +9,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Compression;
+import app.dunhollow.db.tables.row.ErasedKeys;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RetainedRow;
@@ -52,8 +52,8 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
   private ColumnLayout layout = new ColumnLayout(List.of());
   private int rowCount;
 
- /** An erased key yields two changes. */
- private @Nullable RowUpdate secondUpdate;
+  /** An erased key yields two changes. */
+  private @Nullable RowUpdate secondUpdate;
 
   private int valueCount;
 
@@ -194,7 +194,8 @@ public final class PayloadDecoder implements Iterator<RowUpdate> {
         "invalid table or key");
     int code = reader.readIndex(Byte.MAX_VALUE);
     if (code == CommitPayload.ERASED_KEY_CODE) {
-      checkData(ErasedKeys.isContent(RowKeys.decodeKey(key)), "an erased key is a number or a UUID");
+      checkData(
+          ErasedKeys.isContent(RowKeys.decodeKey(key)), "an erased key is a number or a UUID");
       List<RowUpdate> updates = ErasedKeyMerge.createUpdates(tableId, key, readVersion());
       secondUpdate = updates.get(1);
       return updates.get(0);

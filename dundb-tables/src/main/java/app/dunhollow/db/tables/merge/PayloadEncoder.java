@@ -46,7 +46,7 @@ public final class PayloadEncoder {
   private final List<String> attachmentCandidates = new ArrayList<>(0);
   private int rowCount;
   private long valueCount;
- private boolean hasErasedKey;
+  private boolean hasErasedKey;
 
   public PayloadEncoder(MachineId author) {
     this.author = author;
@@ -97,7 +97,10 @@ public final class PayloadEncoder {
     }
   }
 
-  /** Appends the change that keeps the delete at {@code tombstone} only under the hash of {@code key}. */
+  /**
+   * Appends the change that keeps the delete at {@code tombstone} only under the hash of {@code
+   * key}.
+   */
   void addErasedKey(ByteString tableId, ByteString key, Version tombstone) {
     rowCount++;
     hasErasedKey = true;

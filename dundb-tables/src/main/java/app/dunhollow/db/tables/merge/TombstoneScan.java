@@ -1,16 +1,17 @@
 package app.dunhollow.db.tables.merge;
 
-import com.google.protobuf.ByteString;
-import java.util.ArrayList;
-import app.dunhollow.db.tables.storage.TableStore;
-import app.dunhollow.db.tables.schema.CatalogTable;
-import java.util.List;
+import app.dunhollow.db.tables.row.ErasedKeys;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.schema.Affinity;
-import app.dunhollow.db.tables.row.ErasedKeys;
-import java.util.Deque;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
+import app.dunhollow.db.tables.storage.TableStore;
+import com.google.protobuf.ByteString;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
 /** Finds, one batch at a time, the tombstones whose keys are content. See {@link ErasedKeys}. */
 public final class TombstoneScan {
   private static final int BATCH_ROWS = 1_000;
@@ -25,7 +26,8 @@ public final class TombstoneScan {
     for (CatalogTable table : catalog.getReplicated().getAllTables()) {
       // A migration finds the rows that it has derived from a deleted row by that row's key.
       if (catalog.getMigrations().getRules(table.getId()).isEmpty()
-          && !table.getKeyColumns().stream().allMatch(column -> column.affinity() == Affinity.INTEGER)) {
+          && !table.getKeyColumns().stream()
+              .allMatch(column -> column.affinity() == Affinity.INTEGER)) {
         tableIds.add(table.getId());
       }
     }
@@ -46,7 +48,8 @@ public final class TombstoneScan {
                 startKey,
                 BATCH_ROWS,
                 row -> {
-                  if (ErasedKeys.isPlainTombstone(row.state()) && ErasedKeys.isContent(row.keyValues())) {
+                  if (ErasedKeys.isPlainTombstone(row.state())
+                      && ErasedKeys.isContent(row.keyValues())) {
                     tombstones.add(row);
                   }
                 });

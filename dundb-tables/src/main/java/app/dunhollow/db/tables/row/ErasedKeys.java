@@ -1,10 +1,11 @@
 package app.dunhollow.db.tables.row;
 
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
 import com.google.protobuf.ByteString;
 import java.util.List;
-import app.dunhollow.db.core.id.Bytes;
 import java.util.regex.Pattern;
-import app.dunhollow.db.core.crypto.Hashes;
+
 /**
  * The form of a tombstone whose key is content, such as an email address. Each table has a second
  * history without a definition, which holds such a tombstone under a hash of its key.

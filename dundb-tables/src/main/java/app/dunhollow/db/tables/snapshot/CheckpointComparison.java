@@ -174,8 +174,15 @@ final class CheckpointComparison implements TableComparison {
             if (isChanged(rowHash)) {
               // The row under the key's hash accounts for that tombstone.
               Set<Long> erased = new HashSet<>();
-              hasher.visitChanges(rowHash, store.getRows(tableId).readErasedState(row.key()), erased::add);
-              hasher.visitChanges( rowHash, row.state(), change -> differs |= Arrays.binarySearch(sortedChanges, change) < 0 && !erased.contains(change));
+              hasher.visitChanges(
+                  rowHash, store.getRows(tableId).readErasedState(row.key()), erased::add);
+              hasher.visitChanges(
+                  rowHash,
+                  row.state(),
+                  change ->
+                      differs |=
+                          Arrays.binarySearch(sortedChanges, change) < 0
+                              && !erased.contains(change));
             } else {
               difference -= hasher.sumChanges(rowHash, row.state());
             }

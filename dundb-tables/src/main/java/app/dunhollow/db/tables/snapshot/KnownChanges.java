@@ -85,8 +85,10 @@ final class KnownChanges {
           (rangeIndex, row, history) -> {
             RowState state = row.state();
             // The row under the key's hash accounts for that tombstone.
-            boolean erased = state.base().equals(store.getRows(tableId).readErasedState(row.key()).base());
-            stored.addRow(tableId, row.key(), erased ? new RowState(Base.NONE, state.cells()) : state);
+            boolean erased =
+                state.base().equals(store.getRows(tableId).readErasedState(row.key()).base());
+            stored.addRow(
+                tableId, row.key(), erased ? new RowState(Base.NONE, state.cells()) : state);
           });
     }
     return contained.get();

@@ -167,7 +167,7 @@ public final class SnapshotMerger implements SnapshotInstaller {
       return false;
     }
     merger.finishSnapshotRows(causality, progress.getInitial());
- recordMarkedConflicts.run();
+    recordMarkedConflicts.run();
     return true;
   }
 

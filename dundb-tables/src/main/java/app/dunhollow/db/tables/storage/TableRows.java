@@ -1,11 +1,11 @@
 package app.dunhollow.db.tables.storage;
 
-import app.dunhollow.db.tables.row.ErasedKeys;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.DropMarks;
+import app.dunhollow.db.tables.row.ErasedKeys;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowKeys;
@@ -73,7 +73,7 @@ public final class TableRows {
     this.checksums = checksums;
     this.tableId = tableId;
     tableHash = RowChecksums.hashBytes(tableId);
- erasedKeysId = ErasedKeys.invertTableId(tableId);
+    erasedKeysId = ErasedKeys.invertTableId(tableId);
     this.table = table;
     this.dropMarks = dropMarks;
     shownValues = table == null ? null : new ShownValues(connection, table);
@@ -124,7 +124,9 @@ public final class TableRows {
   /** Returns whether no key has a state, not even a tombstone. */
   public boolean isEmpty() {
     return connection.queryValue(
-            "SELECT 1 FROM _dundb_visible WHERE table_number = ?1 UNION ALL SELECT 1 FROM _dundb_hidden WHERE table_number IN (?1, ?2)", ids.findNumber(tableId), ids.findNumber(erasedKeysId))
+            "SELECT 1 FROM _dundb_visible WHERE table_number = ?1 UNION ALL SELECT 1 FROM _dundb_hidden WHERE table_number IN (?1, ?2)",
+            ids.findNumber(tableId),
+            ids.findNumber(erasedKeysId))
         == null;
   }
 
@@ -191,7 +193,8 @@ public final class TableRows {
         index -> found[index] ? List.of() : List.of(rows.get(index).key()),
         (stored, index) -> {
           found[index] = true;
-          visitor.accept(new StoredRow(decodeHiddenState(rows.get(index).key(), stored), null), index);
+          visitor.accept(
+              new StoredRow(decodeHiddenState(rows.get(index).key(), stored), null), index);
         });
     for (int index = 0; index < found.length && hasErasedKeys(); index++) {
       RowState erased = found[index] ? RowState.EMPTY : readErasedState(rows.get(index).key());
@@ -299,7 +302,10 @@ public final class TableRows {
    * Returns false only if no key from that of {@code first} to that of {@code last} has a state.
    */
   public boolean mayHaveStatesBetween(KeyedRow first, KeyedRow last) {
-    if (!hasStates() || hasErasedKeys()) { return hasErasedKeys(); } if (table != null) {
+    if (!hasStates() || hasErasedKeys()) {
+      return hasErasedKeys();
+    }
+    if (table != null) {
       List<Object> bounds = new ArrayList<>(first.keyValues());
       bounds.addAll(last.keyValues());
       if (!table.acceptsKey(first.keyValues())
