@@ -36,7 +36,10 @@ final class KeyEraser {
 
   /** Call on the group's executor. */
   void handleStatus(ReplicaStatus status) {
-    if (status.state() != JoinState.WRITABLE || status.featureLevel().level() < Retention.LEVEL) {
+    // After a failure, reading the checkpoints would load the replica before the rollback.
+    if (status.lastError() != null
+        || status.state() != JoinState.WRITABLE
+        || status.featureLevel().level() < Retention.LEVEL) {
       return;
     }
     Replica replica = engine.getReplica();
