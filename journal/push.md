@@ -22,6 +22,33 @@ Only the chosen design was built. The others were rejected by the reasons given,
 | Where are tokens? | In the log | Every member would see them, and each change would be a control record at level 2. |
 | | **Beside the log, compared in each survey** | A host with a new disk, or one that was down during a registration, heals in the survey that needs the token. The sleeping device cannot help then. |
 
+## Measurements
+
+**Delay**, from the start of the writer's HTTP request to the mock receiver's post. Three host processes and two nodes on loopback, without emulated links, at a load of 31 on 32 cores.
+After each post the phone starts, syncs, checks the row, and is killed with SIGKILL. Each commit caused exactly one post.
+
+| Case | Commits | ms |
+| --- | --- | --- |
+| All hosts up | 5 | 443-512 |
+| First commit after SIGKILL of a host, for each of the three | 3 | 656-693 |
+| Later commits while that host is down | 6 | 431-446 |
+
+The floor is a few milliseconds. Of the 445 ms, 100 are the window, 250 the wait for acknowledgements, up to 20 the batches between hosts and 50 the batch of the post; a host that has just failed adds a timeout of 200 ms.
+They buy batching and fewer needless pushes, and are small beside the delay of FCM and the start of an app.
+
+**Cost of a commit.** In virtual time, with three hosts, 100 groups and four rounds of 1,500 commits, 382b95cc and 9d89dae5 without a push URL send exactly the same number of bytes, and the whole process allocates 1 byte more per commit, of 153 KB.
+
+On real processes: `rig bench fleet` with three hosts of two cores, 1,500 groups and 2,000 commits a second, for 12 s after 30 s of warm-up. The builds alternated while 18 to 27 cores of the machine were busy. The generator was the same build in every run.
+
+| Hosts | Hosts' CPU per commit, µs | Generator, cores | Stolen, cores |
+| --- | --- | --- | --- |
+| 382b95cc, before push | 1,137; 1,089; 1,307 | 0.58; 0.57; 0.75 | 0.06; 0.08; 0.13 |
+| 9d89dae5, no push URL | 1,218; 1,185 | 0.67; 0.65 | 0.21; 0.14 |
+| 9d89dae5, with a push URL | 1,266; 1,314 | 0.64; 0.78 | 0.25; 0.28 |
+
+The old build's own runs differ by 20%, and the hosts' cost moves with the generator's, so these runs cannot resolve a difference below that. Runs with a URL cost 4% and 11% more than the preceding ones without.
+The load devices have no tokens, so that covers the surveys, but no wake or post. Repeat it on an idle machine, with tokens.
+
 ## Wrong guesses
 
 - The wait for a connected device was twice the session's round-trip estimate. A host that has only answered a reconnect has no sample, and its estimate is the initial 2 s, so an app that was killed right after its sync
