@@ -35,6 +35,14 @@ public interface PeerStream {
   /** Returns the smoothed round-trip time, or an upper bound while it is unknown. */
   long getRoundTripMillis();
 
+  /**
+   * Returns whether this stream connects a device and a host that should keep it while it is
+   * suspected. The device's suspicion then ends only after the messages that the host had queued.
+   */
+  default boolean isResumable() {
+    return false;
+  }
+
   /** Returns whether the round trips show a queue of about a second or more. */
   boolean isCongested();
 

@@ -58,6 +58,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
    */
   static final int OPTIONAL_HANDSHAKES_PER_CORE_SECOND = 100;
 
+  private static final long MAX_ESTABLISHED_WAIT_MILLIS = 200;
   private static final long STEP_MILLIS = 2;
 
   /** For this long after a refusal, the host is not ready. */
@@ -101,6 +102,11 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     return limiting;
   }
 
+  @Override
+  public boolean isBusy() {
+    return limiting;
+  }
+
   /** Returns whether a handshake has just been refused. */
   synchronized boolean isShedding() {
     long startMillis = getNowMillis() - SHEDDING_MILLIS;
@@ -127,12 +133,12 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
    * cost} is read just before that, and must take no lock.
    */
   synchronized void queueWork(WorkClass workClass, IntSupplier cost, Runnable action) {
-    prepareQueue(workClass).addStreamWork(GroupBuckets.NO_GROUP, cost, action);
+    prepareQueue(workClass).addStreamWork(GroupBuckets.NO_GROUP, getNowMillis(), cost, action);
   }
 
   /** Like {@link #queueWork}, for a join in one of the {@link GroupBuckets}. */
   synchronized void queueJoinWork(int groupBucket, IntSupplier cost, Runnable action) {
-    prepareQueue(WorkClass.JOIN).addStreamWork(groupBucket, cost, action);
+    prepareQueue(WorkClass.JOIN).addStreamWork(groupBucket, getNowMillis(), cost, action);
   }
 
   @Override
@@ -237,7 +243,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
       AdmissionQueue queue = findNextQueue(onlyFleet);
       while (queue != null && rate.hasBudget()) {
         virtualTime = queue.getVirtualTime();
-        rate.chargeCost(queue.takeWork(stepMillis, actions));
+        rate.chargeCost(queue.takeWork(stepMillis, isYielding(queue.workClass), actions));
         queue = findNextQueue(onlyFleet);
       }
       queues.values().forEach(each -> each.takeExpired(stepMillis, actions));
@@ -254,6 +260,13 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
         LoggerFactory.getLogger(AdmissionController.class).error("Cannot start admitted work", e);
       }
     }
+  }
+
+  /** Each further device would add its messages to those that are late already. */
+  private boolean isYielding(WorkClass workClass) {
+    return (workClass == WorkClass.RECONNECT || workClass == WorkClass.FAILOVER)
+        && requireNonNull(queues.get(WorkClass.ESTABLISHED)).getStreamWaitMillis(stepMillis)
+            > MAX_ESTABLISHED_WAIT_MILLIS;
   }
 
   private @Nullable AdmissionQueue findNextQueue(boolean onlyFleet) {

@@ -38,7 +38,10 @@ final class AdmissionQueue {
   /** Their refusals cost about 1% of a core. */
   private static final int MIN_RETRIES_PER_CORE_SECOND = 250;
 
-  private record StreamWork(IntSupplier cost, Runnable action) {}
+  /** Leaves new sessions about 2% of the cost, so that they never starve. */
+  private static final int YIELDING_FACTOR = 16;
+
+  private record StreamWork(long arrivalMillis, IntSupplier cost, Runnable action) {}
 
   private record Handshake(long arrivalMillis, Runnable start, IntConsumer refuse) {}
 
@@ -93,8 +96,8 @@ final class AdmissionQueue {
     virtualTime = Math.max(virtualTime, minTime);
   }
 
-  void addStreamWork(int bucketIndex, IntSupplier cost, Runnable action) {
-    getBucket(bucketIndex).streamWork.add(new StreamWork(cost, action));
+  void addStreamWork(int bucketIndex, long nowMillis, IntSupplier cost, Runnable action) {
+    getBucket(bucketIndex).streamWork.add(new StreamWork(nowMillis, cost, action));
     size++;
   }
 
@@ -111,8 +114,18 @@ final class AdmissionQueue {
     return bucket.handshakes.add(new Handshake(nowMillis, start, refuse));
   }
 
-  /** Moves the next work, which must exist, to {@code actions}, and returns its cost. */
-  int takeWork(long nowMillis, List<Runnable> actions) {
+  /** Returns how long the next work on a stream has waited, or 0. */
+  long getStreamWaitMillis(long nowMillis) {
+    StreamWork work =
+        buckets.isEmpty() ? null : buckets.values().iterator().next().streamWork.peek();
+    return work == null ? 0 : nowMillis - work.arrivalMillis();
+  }
+
+  /**
+   * Moves the next work, which must exist, to {@code actions}, and returns its cost. If {@code
+   * yields}, this class pays for it as if it had a fraction of its weight.
+   */
+  int takeWork(long nowMillis, boolean yields, List<Runnable> actions) {
     Integer bucketIndex = buckets.keySet().iterator().next();
     Bucket bucket = requireNonNull(buckets.remove(bucketIndex));
     StreamWork work = bucket.streamWork.poll();
@@ -128,7 +141,7 @@ final class AdmissionQueue {
       buckets.put(bucketIndex, bucket);
     }
     size--;
-    virtualTime += (double) cost / workClass.weight;
+    virtualTime += (double) cost * (yields ? YIELDING_FACTOR : 1) / workClass.weight;
     return cost;
   }
 

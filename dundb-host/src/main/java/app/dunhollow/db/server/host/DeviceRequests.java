@@ -191,6 +191,11 @@ final class DeviceRequests implements MeterBinder {
     }
 
     @Override
+    public boolean isResumable() {
+      return stream.isResumable();
+    }
+
+    @Override
     public boolean isCongested() {
       return stream.isCongested();
     }

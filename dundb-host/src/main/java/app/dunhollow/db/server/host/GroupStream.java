@@ -49,10 +49,10 @@ final class GroupStream implements StreamListener {
   }
 
   boolean isResponsive() {
-    return confirmed && !stalled;
+    return confirmed && !stalled && !suspected;
   }
 
-  /** Returns whether the peer of a joiner's {@link HeadSession} has stopped answering. */
+  /** Returns whether the peer of a {@link HeadSession} has stopped answering. */
   boolean isSuspected() {
     return suspected;
   }
@@ -112,8 +112,7 @@ final class GroupStream implements StreamListener {
         target -> target.onSuspicionChanged(newSuspected),
         headSession -> {
           suspected = newSuspected;
-          // As in the engine, a join outlasts an outage.
-          if (suspected && !headSession.isJoining()) {
+          if (suspected && !headSession.isJoining() && !stream.isResumable()) {
             group.closeSession(headSession);
           } else {
             group.handleLivenessChange();

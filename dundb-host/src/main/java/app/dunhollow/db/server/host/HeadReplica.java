@@ -354,6 +354,13 @@ final class HeadReplica {
             && head != null
             && !pacer.tryRelease(head.log(), sessions.size(), this::pollFanOutDeadline);
     for (HeadSession session : sessions) {
+      if (session.getStream().isSuspected()
+          && !session.isJoining()
+          && !session.getStream().getStream().isWritable()) {
+        // A reconnect costs less than an engine that keeps the backlog of an absent device.
+        closeSession(session);
+        continue;
+      }
       try {
         served =
             served

@@ -197,6 +197,7 @@ final class HeadSession {
   /** Returns whether the engine would ask this device for a snapshot. */
   boolean canBuildSnapshot() {
     return writer
+        && !stream.isSuspected()
         && route.getActive()
         && lastBatch != null
         && !lastBatch.getMore()

@@ -2,13 +2,14 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.transport.virtual.Impairments;
 import app.dunhollow.db.transport.virtual.VirtualLink;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
 class DialStormTest {
   private static final Logger LOG = LoggerFactory.getLogger(DialStormTest.class);
   private static final int DEVICE_COUNT = 120;
+  private static final Impairments LOSSY = new Impairments(0.15, 1, 0, 0);
 
   /** Each count is per device. */
   private record Cost(
@@ -34,8 +36,9 @@ class DialStormTest {
   private List<VirtualDevice> devices = List.of();
 
   @ParameterizedTest
-  @ValueSource(ints = {20_000, 120_000})
-  void outageCostsOnePacketAtATimeAndItsEndOneSession(int outageMillis) {
+  @CsvSource({"20000, 0.05, 9", "120000, 1.1, 12.5"})
+  void outageCostsOnePacketAtATimeAndOnlyALongOneANewSession(
+      int outageMillis, double maxStreamCount, double maxPacketCount) {
     connectDevices(DEVICE_COUNT);
     Cost first =
         measureCost(
@@ -52,11 +55,11 @@ class DialStormTest {
 
     assertThat(first.upPackets).isLessThan(19);
     assertThat(later.upPackets / (outageMillis / 1_000.0 - 10)).isLessThan(1.3);
-    assertThat(later.upBytes / (outageMillis / 1_000.0 - 10)).isLessThan(240);
+    assertThat(later.upBytes / (outageMillis / 1_000.0 - 10)).isLessThan(50);
     assertThat(openSocketCount).isLessThan(5.5);
     assertThat(healMillis[0]).isLessThan(1_300);
-    assertThat(heal.streams).isLessThan(1.1);
-    assertThat(heal.upPackets + heal.downPackets).isLessThan(22);
+    assertThat(heal.streams).isLessThan(maxStreamCount);
+    assertThat(heal.upPackets + heal.downPackets).isLessThan(maxPacketCount);
   }
 
   @Test
@@ -72,7 +75,7 @@ class DialStormTest {
     // Each host admits 300 handshakes and streams a second, and has about 300 devices.
     assertThat(healMillis[0]).isLessThan(6_500);
     assertThat(heal.streams).isLessThan(1.1);
-    assertThat(heal.upPackets + heal.downPackets).isLessThan(30);
+    assertThat(heal.upPackets + heal.downPackets).isLessThan(22);
   }
 
   @Test
@@ -95,6 +98,37 @@ class DialStormTest {
     assertThat(loss.streams).isLessThan(0.45);
     assertThat(loss.upPackets - idle.upPackets).isLessThan(17);
     assertThat(heal.streams).isLessThan(0.45);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 2", "1, 3", "12, 1", "12, 2", "12, 3"})
+  void keptSessionIsCaughtUpOnlyAfterItsBacklogDespiteLoss(int commitCount, int lossSeed) {
+    connectDevices(lossSeed);
+    VirtualDevice writer = devices.get(0);
+    VirtualDevice reader = writer.startJoiner().awaitWritable();
+    fleet.scheduler.advanceTime(40_000);
+    devices = List.of(reader);
+    double streamCount = readCost().streams;
+    forEachLink(
+        fleet.hosts, (device, host) -> fleet.network.cutLinks(device.transport, host.transport));
+    for (int index = 0; index < commitCount; index++) {
+      writer.writeText(index + "x".repeat(150));
+    }
+    fleet.scheduler.advanceTime(20_000);
+    reader.writeText("offline");
+    assertThat(reader.replica.getStatus().caughtUp()).isFalse();
+    forEachLink(
+        fleet.hosts,
+        (device, host) ->
+            fleet.network.getLink(host.transport, device.transport).setImpairments(LOSSY));
+
+    fleet.network.healAllLinks();
+
+    assertThat(fleet.scheduler.runUntil(() -> reader.replica.getStatus().caughtUp(), 10_000))
+        .isTrue();
+    assertThat(reader.texts).containsAll(writer.texts);
+    reader.awaitReplicated();
+    assertThat(readCost().streams).isEqualTo(streamCount);
   }
 
   private void connectDevices(int count) {

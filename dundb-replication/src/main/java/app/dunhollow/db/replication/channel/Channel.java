@@ -171,7 +171,9 @@ public final class Channel implements StreamListener {
     return peerBlocked;
   }
 
-  /** Returns whether this is the transfer of a join whose other end has stopped answering. */
+  /**
+   * Returns whether the other end has stopped answering; see {@link ChannelHandler#outlastsOutage}.
+   */
   public boolean isSuspected() {
     return suspected;
   }
@@ -424,6 +426,8 @@ public final class Channel implements StreamListener {
           getTable().getLoop().markTopologyChanged();
           if (suspected && !requireNonNull(handler).outlastsOutage()) {
             close();
+          } else {
+            requireNonNull(handler).handleSuspicionChange();
           }
         });
   }

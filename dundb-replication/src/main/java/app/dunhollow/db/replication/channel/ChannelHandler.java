@@ -9,6 +9,9 @@ public interface ChannelHandler {
   /** Called once, whichever side closed the channel. */
   void handleClose();
 
+  /** Called after each change of {@link Channel#isSuspected}, unless that closes the channel. */
+  default void handleSuspicionChange() {}
+
   /** Returns whether the channel stays open while its peer does not answer. */
   default boolean outlastsOutage() {
     return false;

@@ -431,6 +431,7 @@ public final class SyncSession implements ChannelHandler {
 
   @Override
   public void handleMessage(SyncMessage message) {
+    sessions.resumeSession(this);
     transferProgress.handleMessage(message);
 
     if (message.hasBatch()) {
@@ -500,11 +501,32 @@ public final class SyncSession implements ChannelHandler {
   }
 
   /**
-   * A joiner asks other donors meanwhile. Any other session starts anew, because both logs may
-   * change.
+   * A joiner asks other donors meanwhile. A device's quiet session with a host is {@linkplain
+   * SyncSessionTable#suspendSession suspended}. Any other session starts anew.
    */
   @Override
   public boolean outlastsOutage() {
+    return isJoinTransfer()
+        || (!state.isHost()
+            && peerIsHost
+            && channel.getStream().isResumable()
+            && getRoute().getActive()
+            && isCaughtUp()
+            && !channel.isPeerBlocked()
+            && !server.hasAnyTransfer()
+            && !snapshotReceiver.hasOptionalDownload());
+  }
+
+  @Override
+  public void handleSuspicionChange() {
+    if (!channel.isSuspected()) {
+      sessions.resumeSession(this);
+    } else if (!isJoinTransfer()) {
+      sessions.suspendSession(this);
+    }
+  }
+
+  boolean isJoinTransfer() {
     return state.getGate().getPhase() == GateRecord.Phase.JOINING || isServingJoin();
   }
 

@@ -6,6 +6,7 @@ import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.state.ReplicaState;
 import java.util.AbstractCollection;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
   private final ReplicaState state;
   private final @Nullable HostPolicy hostPolicy;
   private final List<SyncSession> sessions = new CopyOnWriteArrayList<>();
+  private final List<SyncSession> suspendedSessions = new ArrayList<>(0);
   private Route defaultRoute;
   private Map<MachineId, Long> deliveryPositions = Map.of();
   private boolean usedByDevice;
@@ -42,7 +44,35 @@ public final class SyncSessionTable extends AbstractCollection<SyncSession> {
 
   @Override
   public boolean remove(@Nullable Object session) {
-    return sessions.remove(session);
+    return sessions.remove(session) || suspendedSessions.remove(session);
+  }
+
+  /**
+   * Hides {@code session}, whose host is silent, until {@link #resumeSession}. Its stream stays
+   * open, so the end of a short outage costs the host no handshake and no reconnect.
+   */
+  void suspendSession(SyncSession session) {
+    if (sessions.remove(session)) {
+      suspendedSessions.add(session);
+    }
+  }
+
+  void resumeSession(SyncSession session) {
+    if (suspendedSessions.remove(session)) {
+      sessions.add(session);
+      session.updateTrust();
+    }
+  }
+
+  /** Returns the sessions with hosts that have stopped answering, or are sending their backlog. */
+  public List<SyncSession> listSuspectedHostSessions() {
+    List<SyncSession> suspected = new ArrayList<>(suspendedSessions);
+    for (SyncSession session : sessions) {
+      if (session.isPeerHost() && session.getChannel().isSuspected() && !session.isJoinTransfer()) {
+        suspected.add(session);
+      }
+    }
+    return suspected;
   }
 
   @Override

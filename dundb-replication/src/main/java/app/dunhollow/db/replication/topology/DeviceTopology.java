@@ -133,6 +133,7 @@ public final class DeviceTopology {
     hosts = hostPolicy.orderHosts(state.getMembership().getHosts());
 
     selectUpstream();
+    List<SyncSession> suspected = selectResumableSessions();
     settled = isSettled();
     Set<MachineId> connected = sessions.findResponsivePeers();
     List<Candidate> uninformedHosts = handover.listUninformedHosts();
@@ -147,10 +148,19 @@ public final class DeviceTopology {
       }
     }
     hosts.forEach(host -> closeMisrankedDial(host.id(), candidates));
-    dialer.updateDials(candidates, connected, peer -> isExpectedSource(peer, candidates.get(0)));
+    List<Candidate> dialed = new ArrayList<>(candidates);
+    for (SyncSession session : suspected) {
+      dialed.removeIf(candidate -> candidate.id().equals(session.getPeer()));
+    }
+    dialer.updateDials(
+        dialed,
+        connected,
+        peer -> suspected.isEmpty() && isExpectedSource(peer, candidates.get(0)));
     for (SyncSession session : sessions) {
       // A stalled session keeps its route, in case it recovers.
-      if (!session.getChannel().isStalled() && !session.getChannel().isPeerBlocked()) {
+      if (!session.getChannel().isStalled()
+          && !session.getChannel().isPeerBlocked()
+          && !suspected.contains(session)) {
         boolean required =
             session == upstream
                 || !session.isTrusted()
@@ -158,6 +168,19 @@ public final class DeviceTopology {
         updateRoute(session, required, candidateIds.contains(session.getPeer()));
       }
     }
+  }
+
+  /** Closes the other suspected sessions. An upstream elsewhere makes all of them useless. */
+  private List<SyncSession> selectResumableSessions() {
+    List<SyncSession> resumable = new ArrayList<>();
+    for (SyncSession session : sessions.listSuspectedHostSessions()) {
+      if (upstream == null && state.canSync() && getRank(session) < hosts.size()) {
+        resumable.add(session);
+      } else {
+        session.getChannel().close();
+      }
+    }
+    return resumable;
   }
 
   private void closeMisrankedDial(MachineId host, List<Candidate> candidates) {

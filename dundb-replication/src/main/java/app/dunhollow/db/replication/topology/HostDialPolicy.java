@@ -129,7 +129,11 @@ public final class HostDialPolicy {
       List<Endpoint> hosts, MachineId upstream, Route route, boolean insufficient) {
     previousUpstream = upstream;
     searchMillis.clear();
-    boolean needsAll = insufficient || mayLackMajority(route, hosts.size());
+    boolean lacksMajority = 2 * route.getUnreachableHostsCount() >= hosts.size();
+    boolean needsAll = insufficient || lacksMajority || mayLackMajority(route);
+    // After the loss of a zone, the other hosts confirm slowly, and should not get further
+    // sessions.
+    boolean optional = !needsAll || (shortPath && !insufficient && !lacksMajority);
     boolean needsReplacement =
         upstream.equals(demotedHost)
             && !loop.pollDeadline(demotionMillis + REPLACEMENT_DIAL_MILLIS);
@@ -141,7 +145,7 @@ public final class HostDialPolicy {
       boolean unreachable = route.getUnreachableHostsList().contains(host.id().bytes());
       boolean bridged = updateBridge(host.id(), unreachable || route.getCheckingHosts());
       if (needsAll || bridged || needsReplacement) {
-        selected.add(new Candidate(host, needsAll ? DialPriority.NORMAL : DialPriority.LOW));
+        selected.add(new Candidate(host, optional ? DialPriority.LOW : DialPriority.NORMAL));
       }
       needsReplacement &= unreachable;
     }
@@ -188,11 +192,10 @@ public final class HostDialPolicy {
   }
 
   /** A host that has lost one peer may need seconds to notice that it has lost the other too. */
-  private boolean mayLackMajority(Route route, int hostCount) {
-    return 2 * route.getUnreachableHostsCount() >= hostCount
-        || (route.getUnreachableHostsCount() > 0
-            && awaitedSinceMillis != Long.MAX_VALUE
-            && loop.pollDeadline(awaitedSinceMillis + UNCONFIRMED_MILLIS));
+  private boolean mayLackMajority(Route route) {
+    return route.getUnreachableHostsCount() > 0
+        && awaitedSinceMillis != Long.MAX_VALUE
+        && loop.pollDeadline(awaitedSinceMillis + UNCONFIRMED_MILLIS);
   }
 
   /**

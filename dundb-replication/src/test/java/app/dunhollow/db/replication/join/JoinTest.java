@@ -182,10 +182,10 @@ class JoinTest {
 
     group.network.healLinks(group.founder.transport, group.hosts.get(2).transport);
 
-    // The founder's three hosts take turns.
+    // The founder's three hosts take turns, and its upstream gets a head start.
     long receivedBytes = group.hosts.get(2).getReceivedBytes(group.founder);
     group.assertWithin(
-        3_500, () -> group.hosts.get(2).getReceivedBytes(group.founder) > receivedBytes);
+        5_000, () -> group.hosts.get(2).getReceivedBytes(group.founder) > receivedBytes);
     group.assertWithin(1_000, joiner::isWritable);
     assertThat(joiner.disk.getRows()).contains("written before the invitation");
   }

@@ -20,8 +20,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One network thread. It starts at its first task, and does not wake while it is idle. Each turn
- * handles the ready sockets, the expired timers, the tasks, and one background task, in that order.
- * Tasks must not block. Thread-safe, unless a method says otherwise.
+ * handles the ready sockets, the expired timers, the tasks, and background tasks, in that order.
+ * The last get up to half of a turn, and at least one runs. Tasks must not block. Thread-safe,
+ * unless a method says otherwise.
  */
 public final class EventLoop implements Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
@@ -30,6 +31,7 @@ public final class EventLoop implements Scheduler {
   /** Keeps timers and tasks that renew themselves from starving the sockets. */
   private static final int MAX_TASKS_PER_TURN = 256;
 
+  private static final long MAX_BACKGROUND_NANOS = 10_000_000;
   private static final long FAILURE_DELAY_NANOS = 10_000_000;
   private static final long AWAKE = Long.MIN_VALUE;
 
@@ -304,6 +306,7 @@ public final class EventLoop implements Scheduler {
     /** Returns false once the loop has stopped and has no task left. */
     private boolean runTurn() throws IOException {
       selectSockets();
+      long startNanos = System.nanoTime();
       if (backlogStartMillis == NO_BACKLOG) {
         backlogStartMillis = getNowMillis();
       }
@@ -324,9 +327,7 @@ public final class EventLoop implements Scheduler {
         timerCount++;
       }
       eventCount += runTasks();
-      if (runTask(pollTask(backgroundTasks))) {
-        runTasks();
-      }
+      runBackgroundTasks(startNanos);
       // The timers of one millisecond need one wake-up.
       coalescer.recordEvents(eventCount + Math.min(timerCount, 1), nowMillis);
       if (drained) {
@@ -358,6 +359,18 @@ public final class EventLoop implements Scheduler {
       }
       synchronized (EventLoop.this) {
         sleepEndMillis = AWAKE;
+      }
+    }
+
+    /** With one per turn, admitted handshakes would starve exactly when the turns are long. */
+    private void runBackgroundTasks(long turnStartNanos) {
+      long nowNanos = System.nanoTime();
+      long endNanos = nowNanos + Math.min(nowNanos - turnStartNanos, MAX_BACKGROUND_NANOS);
+      while (runTask(pollTask(backgroundTasks))) {
+        runTasks();
+        if (System.nanoTime() - endNanos >= 0) {
+          return;
+        }
       }
     }
 

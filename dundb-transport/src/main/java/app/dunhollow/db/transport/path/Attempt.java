@@ -32,6 +32,9 @@ final class Attempt {
   /** When a {@link HostSearch} closes this connection unless it has connected. */
   long connectDeadlineMicros = Long.MAX_VALUE;
 
+  /** Whether this connection has shown that a host is there, and has carried nothing yet. */
+  boolean awaitsFlight;
+
   boolean open;
   boolean answered;
 

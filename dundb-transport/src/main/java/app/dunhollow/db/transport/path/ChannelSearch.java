@@ -1,6 +1,5 @@
 package app.dunhollow.db.transport.path;
 
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.StreamListener;
@@ -41,30 +40,6 @@ public final class ChannelSearch implements PacketListener {
    */
   private static final int RACING_ROUND_COUNT = 30;
 
-  /** Uses the channels. */
-  public interface Owner extends PacketListener {
-    /** Sends a packet that the other machine answers. */
-    void sendProbe(PacketChannel channel);
-
-    /** Every attempt at {@code address} has failed. The rounds continue. */
-    default void onRefusal(Address address, String reason) {}
-
-    /** Returns whether the search is for a new session, so that no path is known to work. */
-    default boolean isDial() {
-      return getDialedPeer() != null;
-    }
-
-    /** Returns the machine that a dial leads to, or null for any other search. */
-    default @Nullable MachineId getDialedPeer() {
-      return null;
-    }
-
-    /** Returns whether the other machine is a relay of this one. */
-    default boolean isRegistration() {
-      return false;
-    }
-  }
-
   private final Object lock;
   private final DialPolicy policy;
   private final ChannelDialer dialer;
@@ -75,7 +50,7 @@ public final class ChannelSearch implements PacketListener {
   private final ChannelPool pool;
   private final ParallelConnections connections;
   private final Set<Address> addressesWithoutStreams = new HashSet<>(0);
-  private volatile Owner owner;
+  private volatile SearchOwner owner;
   private volatile List<Address> addresses = List.of();
   private volatile long answerDeadlineMicros = Long.MIN_VALUE;
   private @Nullable DialPriority priority;
@@ -90,7 +65,7 @@ public final class ChannelSearch implements PacketListener {
   private final PeerAbsence absence = new PeerAbsence();
   private boolean closed;
 
-  public ChannelSearch(Object lock, DialPolicy policy, ChannelDialer dialer, Owner owner) {
+  public ChannelSearch(Object lock, DialPolicy policy, ChannelDialer dialer, SearchOwner owner) {
     this.lock = lock;
     this.policy = policy;
     this.dialer = dialer;
@@ -107,7 +82,7 @@ public final class ChannelSearch implements PacketListener {
             policy.getEnvironment(), lock, () -> connections.anticipateTransfer(priority));
   }
 
-  public void setOwner(Owner newOwner) {
+  public void setOwner(SearchOwner newOwner) {
     owner = newOwner;
   }
 
@@ -212,15 +187,32 @@ public final class ChannelSearch implements PacketListener {
 
   /** Returns null unless the {@link RetryBudget} applies to this search. */
   public HostPaths.@Nullable Path findHostPath() {
+    return mayUseRetryBudget()
+        ? policy.getHostPaths().findShortPath(owner.findPossibleHost())
+        : null;
+  }
+
+  /** Returns whether this dial, which is no join, has reached a host on a short path. */
+  public boolean reconnectsOnShortPath(long answerMicros) {
+    HostPaths.Path known = findHostPath();
+    return (known != null && (known.measured() || !isFirstRound()))
+        || (mayUseRetryBudget()
+            && policy.getHostPaths().isHost(owner.findPossibleHost())
+            && answerMicros <= HostPaths.MAX_SHORT_ROUND_TRIP_MICROS);
+  }
+
+  private boolean mayUseRetryBudget() {
     boolean joins = priority == DialPriority.BULK || priority == DialPriority.STANDBY;
-    return priority == null || joins || !policy.isForeground() || usesRelay()
-        ? null
-        : policy.getHostPaths().findShortPath(owner.getDialedPeer());
+    return priority != null && !joins && policy.isForeground() && !usesRelay();
   }
 
   /** Needs no lock. */
   boolean usesRetryBudget() {
     return usesRetryBudget;
+  }
+
+  void sendProbe(PacketChannel channel) {
+    owner.sendProbe(channel);
   }
 
   /** Starts a round of the {@link HostSearch}. */
@@ -232,7 +224,7 @@ public final class ChannelSearch implements PacketListener {
 
   /** Returns the value of {@code Initiation.parallel} for {@code channel}. */
   public boolean expectsParallelConnections(PacketChannel channel) {
-    return connections.expectsConnections(channel, priority);
+    return !usesRetryBudget && connections.expectsConnections(channel, priority);
   }
 
   ParallelConnections getConnections() {
@@ -315,7 +307,7 @@ public final class ChannelSearch implements PacketListener {
           answerDeadlineMicros =
               getNowMicros() + ANSWER_ROUND_TRIPS * connections.getRoundTripMicros(attempt.address);
         }
-        if (connections.anticipatesTransfer(attempt, priority)) {
+        if (!usesRetryBudget && connections.anticipatesTransfer(attempt, priority)) {
           parallelTimer.runAt(connections.getDatagramDeadlineMicros(attempt));
         }
       }

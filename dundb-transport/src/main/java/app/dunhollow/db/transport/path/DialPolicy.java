@@ -139,6 +139,11 @@ public final class DialPolicy {
     return hostPaths;
   }
 
+  /** Records a packet of a host whose backlog is arriving, so that no other host is needed. */
+  public void recordResumingHost(long nowMicros) {
+    retryBudget.holdOtherSearches(nowMicros);
+  }
+
   RetryBudget getRetryBudget() {
     return retryBudget;
   }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport.path;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.transport.packet.Protocol;
 import java.util.HashMap;
@@ -11,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Which peers of a device are hosts, and what it knows about its paths to them. Thread-safe. */
 public final class HostPaths {
   /** Up to this round trip, a heal has seconds to spare. */
-  private static final long MAX_SHORT_ROUND_TRIP_MICROS = 600_000;
+  public static final long MAX_SHORT_ROUND_TRIP_MICROS = 600_000;
 
   private static final int MAX_HOST_COUNT = 1_024;
 
@@ -39,12 +41,30 @@ public final class HostPaths {
     }
   }
 
-  /** Records the path of a session with {@code peer}, if that is a host. */
-  public synchronized void recordPath(MachineId peer, long roundTripMicros, Protocol protocol) {
+  /**
+   * Records the path of a session with {@code peer}, if that is a host. A long round trip may be
+   * the queue of an overloaded host, so it replaces a short one only if it is {@code persistent}.
+   */
+  public synchronized void recordPath(
+      MachineId peer, long roundTripMicros, Protocol protocol, boolean persistent) {
     if (hosts.contains(peer)) {
-      latestPath = new Path(roundTripMicros, protocol, true);
+      Path known = findShortPath(peer);
+      boolean keepsKnown =
+          known != null
+              && known.measured()
+              && !persistent
+              && roundTripMicros > known.roundTripMicros();
+      latestPath =
+          new Path(
+              keepsKnown ? requireNonNull(known).roundTripMicros() : roundTripMicros,
+              protocol,
+              true);
       measuredPaths.put(peer, latestPath);
     }
+  }
+
+  public synchronized boolean isHost(@Nullable MachineId peer) {
+    return hosts.contains(peer);
   }
 
   /** Returns null unless {@code peer} is a host, and the path to it is probably short. */

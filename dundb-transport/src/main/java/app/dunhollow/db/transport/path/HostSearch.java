@@ -47,6 +47,7 @@ final class HostSearch {
   private int ownAttemptCount;
   private int attemptCount;
   private boolean reserved;
+  private boolean turnPassedHold;
   private boolean waitingForTurn;
   private boolean probesPresence;
   private long datagramsTrustedUntilMicros = Long.MIN_VALUE;
@@ -112,12 +113,22 @@ final class HostSearch {
 
   /** The preferred hosts get a head start, so that the device needs one handshake, not two. */
   void handlePresenceAnswer() {
-    budget.recordPacket(getNowMicros());
+    budget.recordAnswer(getNowMicros());
+    pool.streamAttempts()
+        .forEach(
+            attempt ->
+                attempt.awaitsFlight =
+                    attempt.protocol == Protocol.STREAM
+                        && attempt.open
+                        && attempt.openedMicros == Long.MIN_VALUE);
     stopAttempts();
-    budget.resumePreferredSearches();
-    ownAttemptCount = 0;
-    reserved = false;
-    attemptTimer.runAfter(getAnswerTimeoutMicros());
+    if (budget.resumePreferredSearches() && getPriority() != DialPriority.HIGH) {
+      ownAttemptCount = 0;
+      reserved = false;
+      attemptTimer.runAfter(getAnswerTimeoutMicros());
+    } else {
+      startAttempts(turnPassedHold);
+    }
   }
 
   /** Called by the budget, which has removed this search. */
@@ -129,11 +140,12 @@ final class HostSearch {
     }
   }
 
-  /** Called by the budget. With {@code hasPreferredRival}, a datagram starts no handshake. */
-  void takeTurn(boolean hasPreferredRival) {
+  /** Called by the budget. The datagram of a turn is tiny, and starts no handshake. */
+  void takeTurn() {
     synchronized (lock) {
       if (waitingForTurn && continuesOnShortPath()) {
-        probesPresence = hasPreferredRival;
+        probesPresence = true;
+        turnPassedHold = budget.isHeld(getPriority());
         sendAttempt();
       }
     }
@@ -188,7 +200,11 @@ final class HostSearch {
     boolean sendsDatagrams =
         !prefersStreams || first || trustsDatagrams || budget.tryAcquireFallback(getPriority());
     for (Address address : search.getAddresses()) {
-      if (policy.pollUdpSuspicion(address) || (prefersStreams && !trustsDatagrams)) {
+      Attempt unused = pool.findLatest(address, attempt -> attempt.awaitsFlight);
+      if (unused != null && !probesPresence) {
+        unused.awaitsFlight = false;
+        search.sendProbe(unused.channel);
+      } else if (policy.pollUdpSuspicion(address) || (prefersStreams && !trustsDatagrams)) {
         openConnection(address, path);
       }
       if (sendsDatagrams && dialer.supportsDatagrams(address)) {
@@ -234,6 +250,7 @@ final class HostSearch {
         channel -> {
           Attempt attempt = requireNonNull(pool.findAttempt(channel));
           return attempt.protocol == Protocol.DATAGRAM
+              && !attempt.answered
               && pool.findLatest(attempt.address, other -> other.protocol == Protocol.DATAGRAM)
                   != attempt;
         });

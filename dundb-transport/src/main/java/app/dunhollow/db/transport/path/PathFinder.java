@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.path;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.runtime.Environment;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The initiator's part in choosing paths: it probes other channels while the active one is in
  * doubt, looks for a cheaper one from time to time, and closes those that it does not need.
  */
-public final class PathFinder implements ChannelSearch.Owner {
+public final class PathFinder implements SearchOwner {
   /** The head start of the active path, so that a costlier one wins only if that has failed. */
   private static final long MAX_FALLBACK_DELAY_MICROS = 50_000;
 
@@ -64,6 +65,7 @@ public final class PathFinder implements ChannelSearch.Owner {
   private int announcedCost = Integer.MAX_VALUE;
   private long lastBulkPacketMicros = Long.MIN_VALUE;
   private int datagramCount = 1;
+  private @Nullable MachineId suspendedHost;
   private boolean searching;
   private boolean inBulkTransfer;
   private boolean transferPaused;
@@ -125,6 +127,29 @@ public final class PathFinder implements ChannelSearch.Owner {
         inBulkTransfer = false; // The next bulk packet replaces those that have closed.
       }
     }
+  }
+
+  /**
+   * While {@code host} is not null, this device waits for that silent host with open streams, and
+   * its pings are attempts of the {@link RetryBudget}.
+   */
+  public void setSuspendedHost(@Nullable MachineId host) {
+    boolean suspends = host != null && suspendedHost == null;
+    suspendedHost = host;
+    if (suspends) {
+      search.stop();
+      search.start(DialPriority.HIGH);
+    }
+  }
+
+  /** Returns whether the session should send no ping of its own. */
+  public boolean usesRetryBudget() {
+    return suspendedHost != null && search.findHostPath() != null;
+  }
+
+  @Override
+  public @Nullable MachineId findPossibleHost() {
+    return suspendedHost;
   }
 
   /** Tells the responder about a change to a path of another cost. */
@@ -201,7 +226,7 @@ public final class PathFinder implements ChannelSearch.Owner {
               : Math.max(delayMicros, MIN_FALLBACK_DELAY_MICROS));
     } else if (searching || isParallel(channel)) {
       // The session itself pings an active datagram path.
-      if (channel.isReliable() || !paths.getPath(channel).isActive()) {
+      if (channel.isReliable() || !paths.getPath(channel).isActive() || usesRetryBudget()) {
         offerChannel(channel);
       }
     } else if (channel.getCost() < paths.getActiveCost()) {

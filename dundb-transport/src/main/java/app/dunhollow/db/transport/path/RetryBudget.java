@@ -29,6 +29,9 @@ final class RetryBudget {
   /** For this long after an outage, the other hosts probably have the same storm of dials. */
   private static final long STORM_MICROS = 10_000_000;
 
+  /** At the end of a region's outage, a host needs this long to read its packets. */
+  private static final long HEAD_START_MICROS = 1_500_000;
+
   /** A refusal is not authenticated, so it keeps no other host from an attempt for longer. */
   private static final long MAX_HOLD_MICROS = 10_000_000;
 
@@ -82,19 +85,24 @@ final class RetryBudget {
     }
   }
 
-  /** Makes the waiting searches of the priority {@code HIGH} send their flights at once. */
-  synchronized void resumePreferredSearches() {
-    waitingSearches
-        .entrySet()
-        .removeIf(
-            entry -> {
-              boolean preferred = entry.getValue().priority() == DialPriority.HIGH;
-              if (preferred) {
-                environment.scheduler().execute(entry.getKey()::resume);
-              }
-              return preferred;
-            });
+  /**
+   * Makes the waiting searches of the priority {@code HIGH} send their flights at once, and returns
+   * whether there were any.
+   */
+  synchronized boolean resumePreferredSearches() {
+    boolean resumed =
+        waitingSearches
+            .entrySet()
+            .removeIf(
+                entry -> {
+                  boolean preferred = entry.getValue().priority() == DialPriority.HIGH;
+                  if (preferred) {
+                    environment.scheduler().execute(entry.getKey()::resume);
+                  }
+                  return preferred;
+                });
     scheduleTurn();
+    return resumed;
   }
 
   /**
@@ -106,6 +114,12 @@ final class RetryBudget {
       holdEndMicros = Math.max(holdEndMicros, retryMicros + HostSearch.MIN_ANSWER_TIMEOUT_MICROS);
       scheduleTurn();
     }
+  }
+
+  /** Gives a preferred host, which has answered or is about to, the time to serve this device. */
+  synchronized void holdOtherSearches(long nowMicros) {
+    holdEndMicros = Math.max(holdEndMicros, nowMicros + HEAD_START_MICROS);
+    scheduleTurn();
   }
 
   /** Returns whether a search with {@code priority} may send only in its turns. */
@@ -132,12 +146,24 @@ final class RetryBudget {
     return ++connectionCount;
   }
 
-  private synchronized void endSilence(long nowMicros) {
-    if (silentSinceMicros <= nowMicros - OUTAGE_MICROS && !waitingSearches.isEmpty()) {
+  /** Ends the silence, and returns whether it was an outage. */
+  synchronized boolean recordAnswer(long nowMicros) {
+    boolean endsOutage = silentSinceMicros <= nowMicros - OUTAGE_MICROS;
+    if (endsOutage) {
       outageEndMicros = nowMicros;
-      resumePreferredSearches();
+      if (waitingSearches.values().stream()
+          .anyMatch(each -> each.priority() == DialPriority.HIGH)) {
+        holdOtherSearches(nowMicros);
+      }
     }
     silentSinceMicros = Long.MAX_VALUE;
+    return endsOutage;
+  }
+
+  private synchronized void endSilence(long nowMicros) {
+    if (recordAnswer(nowMicros)) {
+      resumePreferredSearches();
+    }
   }
 
   private void runTurn() {
@@ -146,11 +172,7 @@ final class RetryBudget {
       if (getDueMicros(entry.getValue()) <= nowMicros) {
         HostSearch search = entry.getKey();
         DialPriority priority = entry.getValue().priority();
-        boolean hasPreferredRival =
-            priority != DialPriority.HIGH
-                && waitingSearches.values().stream()
-                    .anyMatch(other -> other.priority() == DialPriority.HIGH);
-        environment.scheduler().execute(() -> search.takeTurn(hasPreferredRival));
+        environment.scheduler().execute(search::takeTurn);
         int intervalMicros = (int) Math.min(TURN_MICROS, SWEEP_MICROS / waitingSearches.size());
         // With random phases, the first packets after a region's outage are evenly spread.
         nextTurnMicros =

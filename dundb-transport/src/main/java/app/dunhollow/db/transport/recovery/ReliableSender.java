@@ -56,6 +56,7 @@ public final class ReliableSender {
   /** When the queue of the remote address allows the next packet, if that has refused one. */
   private long queueEndMicros = Long.MIN_VALUE;
 
+  private long maxRepairRoundTripMicros = Long.MAX_VALUE;
   private long lastDataMicros;
   private long lastDeliveryMicros = Long.MIN_VALUE;
   private long delayedEnd;
@@ -85,6 +86,14 @@ public final class ReliableSender {
     return rtt.getSmoothedMicros();
   }
 
+  /**
+   * Sends at most the repair symbols that a path with {@code roundTripMicros} needs. A new session
+   * assumes the longest path, and the queues of an overloaded host would add packets to its load.
+   */
+  public void limitRepairs(long roundTripMicros) {
+    maxRepairRoundTripMicros = Math.min(maxRepairRoundTripMicros, roundTripMicros);
+  }
+
   public int getMaxDatagramBytes() {
     return blackHoles.getMaxDatagramBytes();
   }
@@ -106,6 +115,10 @@ public final class ReliableSender {
   /** Returns whether the peer has confirmed every segment that was sent. */
   public boolean isDrained() {
     return segments.isDrained();
+  }
+
+  public long countSentSegments() {
+    return segments.countSent();
   }
 
   public int countUndeliveredSegments() {
@@ -431,6 +444,9 @@ public final class ReliableSender {
     boolean hasSpareCapacity =
         windowBytes >= LARGE_WINDOW_BYTES
             && !bottlenecks.isShared(requireNonNull(dataPath).getChannel().getRemoteHost());
-    return repairPolicy.countRepairs(segmentCount, rtt.getSmoothedMicros(), hasSpareCapacity);
+    return repairPolicy.countRepairs(
+        segmentCount,
+        Math.min(rtt.getSmoothedMicros(), maxRepairRoundTripMicros),
+        hasSpareCapacity);
   }
 }

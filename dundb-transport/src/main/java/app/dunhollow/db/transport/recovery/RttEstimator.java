@@ -13,6 +13,7 @@ public final class RttEstimator {
   private long latestMicros;
   private long minMicros;
   private long variationMicros;
+  private long extraDelayMicros;
   private boolean sampled;
   private boolean congested;
 
@@ -30,7 +31,13 @@ public final class RttEstimator {
   public long getTimeoutMicros() {
     return getExpectedMicros()
         + Math.max(4 * variationMicros, smoothedMicros / 8)
-        + 2 * AckTracker.MAX_DELAY_MICROS;
+        + 2 * AckTracker.MAX_DELAY_MICROS
+        + extraDelayMicros;
+  }
+
+  /** Lengthens the timeout, while a queue that the samples have not shown yet is likely. */
+  public void setExtraDelayMicros(long micros) {
+    extraDelayMicros = micros;
   }
 
   long getExpectedMicros() {

@@ -88,6 +88,10 @@ final class SegmentSender {
     return segments.isEmpty();
   }
 
+  long countSent() {
+    return nextNumber;
+  }
+
   int countUndelivered() {
     return segments.size();
   }

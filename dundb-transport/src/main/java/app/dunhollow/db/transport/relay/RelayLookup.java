@@ -10,6 +10,7 @@ import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DialPolicy;
+import app.dunhollow.db.transport.path.SearchOwner;
 import app.dunhollow.db.transport.wire.LookupResult;
 import app.dunhollow.db.transport.wire.Response;
 import com.google.protobuf.ByteString;
@@ -19,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** One call of {@link RelayDirectory#findMachines}. The monitor of this object guards its state. */
-final class RelayLookup implements ChannelSearch.Owner, Cancellable {
+final class RelayLookup implements SearchOwner, Cancellable {
   /** A third of the largest answer. */
   private static final ByteString PADDING = ByteString.copyFrom(new byte[120]);
 

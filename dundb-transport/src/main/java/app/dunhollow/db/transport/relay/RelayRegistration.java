@@ -15,6 +15,7 @@ import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
 import app.dunhollow.db.transport.path.DialPolicy;
+import app.dunhollow.db.transport.path.SearchOwner;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 import app.dunhollow.db.transport.wire.Listing;
 import app.dunhollow.db.transport.wire.Register;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps one machine registered at one relay. The monitor of this object guards its state. */
-final class RelayRegistration implements ChannelSearch.Owner {
+final class RelayRegistration implements SearchOwner {
   private static final Logger LOG = LoggerFactory.getLogger(RelayRegistration.class);
   private static final int MAX_TICKET_BYTES = 256;
 

@@ -10,6 +10,7 @@ import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
 import app.dunhollow.db.transport.path.HostPaths;
+import app.dunhollow.db.transport.path.SearchOwner;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 import app.dunhollow.db.transport.stream.MultiplexedStream;
 import app.dunhollow.db.transport.stream.PeerContext;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * The streams that wait for a session with one peer, and the handshake that carries their opening
  * messages. It ends when the peer answers or no stream is left.
  */
-final class Dial implements ChannelSearch.Owner {
+final class Dial implements SearchOwner {
 
   private static final int MAX_EARLY_STREAM_COUNT = 128;
 
@@ -137,8 +138,12 @@ final class Dial implements ChannelSearch.Owner {
    */
   @Override
   public void sendProbe(PacketChannel channel) {
+    if (search.probesHostPresence() && channel.isSourceValidated()) {
+      search.markHostPresent(); // The connection shows it.
+      return;
+    }
     if ((getPriority() == DialPriority.IDLE && search.isPeerAbsent(channel))
-        || (search.probesHostPresence() && !channel.isSourceValidated())) {
+        || search.probesHostPresence()) {
       channel.sendPacket(PacketCodec.createPresenceProbe());
       return;
     }
@@ -194,6 +199,9 @@ final class Dial implements ChannelSearch.Owner {
         firstProbeMicros.putIfAbsent(channel, nowMicros) == null && search.isFirstRound();
     writer.setParallel(search.expectsParallelConnections(channel));
     writer.setPurpose(getPurpose());
+    HostPaths.Path path = search.findHostPath();
+    writer.setRoundTripHint(
+        path == null || getPurpose() == DialPurpose.DIAL_PURPOSE_JOIN ? 0 : path.roundTripMicros());
     writer.sendFlight(
         channel,
         createEarlyData(),
@@ -236,7 +244,12 @@ final class Dial implements ChannelSearch.Owner {
   }
 
   @Override
-  public MachineId getDialedPeer() {
+  public boolean isDial() {
+    return true;
+  }
+
+  @Override
+  public MachineId findPossibleHost() {
     return peer.id();
   }
 

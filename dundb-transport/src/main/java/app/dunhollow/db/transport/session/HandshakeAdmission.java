@@ -18,6 +18,11 @@ public interface HandshakeAdmission {
    */
   boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser);
 
+  /** Returns whether this machine's work is waiting, so that its packets are probably late too. */
+  default boolean isBusy() {
+    return false;
+  }
+
   /** Like the other overload, for a join that claims one of the {@link GroupBuckets}. */
   default boolean submitHandshake(
       DialPurpose purpose, int groupBucket, Runnable start, Refuser refuser) {

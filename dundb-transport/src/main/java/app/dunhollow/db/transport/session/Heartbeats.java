@@ -24,6 +24,12 @@ final class Heartbeats {
   private long nextOfferMicros = Long.MIN_VALUE;
   private boolean offered;
   private boolean agreed;
+
+  /** On a device: whether it asks without an offer, because its path to a host is short. */
+  private boolean asking;
+
+  private boolean shortPath;
+  private boolean resumable;
   private long sentMicros;
 
   Heartbeats(boolean initiator, boolean onHost, long nowMicros) {
@@ -40,23 +46,52 @@ final class Heartbeats {
     return agreed && initiator;
   }
 
+  /** Returns whether both ends let their streams outlast a suspicion. */
+  boolean isResumable() {
+    return resumable && agreed;
+  }
+
+  /** On a device: makes its first pings ask for heartbeats, which saves the ping that accepts. */
+  void askAtOnce() {
+    asking = true;
+    shortPath = true;
+  }
+
+  /** On a device: lets its acceptance make the session resumable. */
+  void markShortPath() {
+    shortPath = true;
+  }
+
+  /** Returns whether the peer has shown that it is a host. */
+  boolean isOffered() {
+    return offered;
+  }
+
   /** Returns whether {@code packet} is a heartbeat, which does not show that its sender hears. */
   boolean recordPacket(Packet packet) {
     if (!isControl(packet)) {
       return false;
     }
     offered |= packet.getHeartbeats() && initiator && !onHost;
-    agreed |= packet.getHeartbeats() && !initiator && onHost;
     offerDue = !initiator && onHost && !agreed && packet.getPing() && !packet.getPingsOften();
+    agreed |= initiator ? offered && asking : packet.getHeartbeats() && onHost;
+    resumable |= !initiator && packet.getResumable();
+    if (!initiator && onHost && packet.getResumable() && !packet.getOverdue()) {
+      // A device that has asked learns only from the offer that this release sends heartbeats.
+      offerDue = true;
+      nextOfferMicros = Long.MIN_VALUE;
+    }
     return isReceiver() && !packet.hasAck() && !packet.getPing();
   }
 
   /** Sets the flag of {@code packet}, which the caller sends at once. */
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
-    if (initiator && offered && isControl(packet) && needsAnswer) {
+    if (initiator && (offered || asking) && isControl(packet) && needsAnswer) {
       // If the acceptance is lost, the missing heartbeats make this end overdue.
       packet.setHeartbeats(!agreed || packet.getOverdue());
-      agreed = true;
+      resumable |= !agreed && shortPath;
+      packet.setResumable(resumable && packet.getHeartbeats());
+      agreed = offered;
     } else if (offerDue && nowMicros >= nextOfferMicros && isControl(packet)) {
       packet.setHeartbeats(true);
       offerDue = false;
@@ -75,7 +110,7 @@ final class Heartbeats {
   }
 
   /** A packet with a payload has no room for the flag. */
-  private static boolean isControl(PacketOrBuilder packet) {
+  static boolean isControl(PacketOrBuilder packet) {
     return packet.getSegmentsCount() == 0 && !packet.hasRepair() && packet.getPadding().isEmpty();
   }
 }

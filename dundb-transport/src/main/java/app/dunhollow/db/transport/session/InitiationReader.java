@@ -47,7 +47,7 @@ final class InitiationReader {
       MachineId peer,
       PacketCodec codec,
       Segment earlyData,
-      boolean parallel,
+      Initiation lastPart,
       boolean forAlias) {}
 
   /** Any dialed address learns the dial id, so the parts of different channels stay apart. */
@@ -69,20 +69,10 @@ final class InitiationReader {
   /** A flight changes only within the map's {@code compute} methods. */
   private final Map<Long, Flight> queuedFlights = new ConcurrentHashMap<>();
 
-  private volatile HandshakeAdmission admission =
-      (purpose, start, refuse) -> {
-        start.run();
-        return true;
-      };
-
   InitiationReader(SessionContext context, HandshakeQueue queue, Consumer<Accepted> createSession) {
     this.context = context;
     this.queue = queue;
     this.createSession = createSession;
-  }
-
-  void setAdmission(HandshakeAdmission newAdmission) {
-    admission = newAdmission;
   }
 
   /** Handles {@code packet}, which is a {@link Request}. */
@@ -203,15 +193,18 @@ final class InitiationReader {
     }
     long delayMillis = queue.getDelayMillis();
     boolean decided =
-        admission.submitHandshake(
-            lastPart.getPurpose(),
-            lastPart.getGroupBucket() & GroupBuckets.MAX_BUCKET,
-            () ->
-                queue.addHandshake(
-                    bytes.size(),
-                    () -> acceptFlight(lastPart, bytes, channel, packet),
-                    () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS, false)),
-            (retryAfterMillis, fleetWide) -> refuseOverload(dialId, retryAfterMillis, fleetWide));
+        context
+            .getAdmission()
+            .submitHandshake(
+                lastPart.getPurpose(),
+                lastPart.getGroupBucket() & GroupBuckets.MAX_BUCKET,
+                () ->
+                    queue.addHandshake(
+                        bytes.size(),
+                        () -> acceptFlight(lastPart, bytes, channel, packet),
+                        () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS, false)),
+                (retryAfterMillis, fleetWide) ->
+                    refuseOverload(dialId, retryAfterMillis, fleetWide));
     if ((!decided || delayMillis > MAX_SILENT_QUEUE_MILLIS) && !channel.isSourceValidated()) {
       channel.sendPacket(QUEUED_NOTICE);
     }
@@ -255,7 +248,7 @@ final class InitiationReader {
         acceptance.getPeer(),
         new PacketCodec(acceptance.createCipher(), response, false),
         earlyData,
-        lastPart.getParallel(),
+        lastPart,
         acceptance.isForAlias());
   }
 

@@ -36,7 +36,11 @@ final class InitiationWriter {
   private static final int MIN_PART_BYTES = 428;
 
   private static final int PURPOSE_BYTES = 2;
-  private static final int GROUP_BUCKET_BYTES = 2;
+
+  /** A flight has a group bucket or a round trip, but never both. */
+  private static final int HINT_BYTES = 2;
+
+  static final long ROUND_TRIP_HINT_MICROS = 10_000;
 
   private final Handshaker.Initiation handshake;
   private final SymmetricKey earlyKey;
@@ -45,6 +49,7 @@ final class InitiationWriter {
   private ByteString flight = ByteString.EMPTY;
   private int revision;
   private boolean parallel;
+  private int roundTripHint;
   private DialPurpose purpose = DialPurpose.DIAL_PURPOSE_RECONNECT;
 
   /** Throws {@link IOException} if {@code peer} is not a usable key. */
@@ -66,6 +71,11 @@ final class InitiationWriter {
   /** Sets {@code Initiation.parallel} for later flights. */
   void setParallel(boolean newParallel) {
     parallel = newParallel;
+  }
+
+  /** Sets {@code Initiation.round_trip_hint} for later flights; {@code micros} is 0 if unknown. */
+  void setRoundTripHint(long micros) {
+    roundTripHint = (int) ((micros + ROUND_TRIP_HINT_MICROS - 1) / ROUND_TRIP_HINT_MICROS);
   }
 
   /** Sets {@code Initiation.purpose} for later flights. */
@@ -109,7 +119,7 @@ final class InitiationWriter {
                 && earlyData.getFramesCount() > 0
             ? GroupBuckets.computeBucket(earlyData.getFrames(0).getData())
             : GroupBuckets.NO_GROUP;
-    int addedBytes = groupBucket == GroupBuckets.NO_GROUP ? 0 : GROUP_BUCKET_BYTES;
+    int addedBytes = groupBucket == GroupBuckets.NO_GROUP && roundTripHint == 0 ? 0 : HINT_BYTES;
     int paddedBytes = (padded ? PART_BYTES : MIN_PART_BYTES) + omittedBytes - addedBytes;
     return Requests.createRequest()
         .setInitiation(
@@ -121,6 +131,7 @@ final class InitiationWriter {
                 .setParallel(parallel)
                 .setPurpose(purpose)
                 .setGroupBucket(groupBucket)
+                .setRoundTripHint(roundTripHint)
                 .setPart(part))
         .setPadding(Bytes.wrap(new byte[Math.max(0, paddedBytes - part.size())]))
         .build()

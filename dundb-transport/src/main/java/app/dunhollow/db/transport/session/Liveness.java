@@ -34,6 +34,15 @@ final class Liveness {
    */
   private static final long RETRY_INTERVAL_MICROS = 105_000;
 
+  /** The same while a host is busy, whose answers are late more often than lost. */
+  private static final long BUSY_RETRY_INTERVAL_MICROS = 500_000;
+
+  /** What each end adds to its timeout meanwhile, so that it does not repeat what is queued. */
+  private static final long BUSY_DELAY_MICROS = 600_000;
+
+  /** A host counts as busy for this long after it has said so, and after a suspicion. */
+  private static final long BUSY_MICROS = 5_000_000;
+
   private static final int RETRY_COUNT = 3;
   private static final long PROBE_INTERVAL_MICROS = 1_000_000;
 
@@ -55,6 +64,8 @@ final class Liveness {
   private long lastPacketMicros;
   private long lastRequestMicros;
   private List<NetworkPath> activePaths = List.of();
+  private long busyEndMicros = Long.MIN_VALUE;
+  private boolean busy;
   private int retryCount;
   private boolean extended;
   private boolean expectsData;
@@ -80,6 +91,10 @@ final class Liveness {
     return lastPacketMicros;
   }
 
+  Heartbeats getHeartbeats() {
+    return heartbeats;
+  }
+
   boolean isStalled() {
     return stallMonitor.isStalled();
   }
@@ -93,6 +108,9 @@ final class Liveness {
    */
   void recordPacket(Packet packet, boolean newest, boolean acknowledges, long nowMicros) {
     lastPacketMicros = nowMicros;
+    if (packet.getBusy() || state == State.SUSPECTED) {
+      busyEndMicros = nowMicros + BUSY_MICROS;
+    }
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (newest) {
       peerInBackground = packet.getBackground();
@@ -113,6 +131,11 @@ final class Liveness {
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
     packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY || isStalled());
     heartbeats.stampPacket(packet, needsAnswer, nowMicros);
+    if (heartbeats.isResumable()
+        && Heartbeats.isControl(packet)
+        && context.getAdmission().isBusy()) {
+      packet.setBusy(true);
+    }
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (initiator) {
       packet.setPingsOften(!isInBackground() && stallMonitor.announcesPings(nowMicros));
@@ -142,6 +165,13 @@ final class Liveness {
   void suspect(long nowMicros) {
     startWaiting(nowMicros);
     state = State.SUSPECTED;
+  }
+
+  /** Call it before the deadline of an acknowledgement is computed. */
+  void updateTimeout(long nowMicros) {
+    busy =
+        heartbeats.isResumable() && (nowMicros < busyEndMicros || context.getAdmission().isBusy());
+    rtt.setExtraDelayMicros(busy ? BUSY_DELAY_MICROS : 0);
   }
 
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
@@ -192,6 +222,10 @@ final class Liveness {
     }
   }
 
+  long getLastRequestMicros() {
+    return lastRequestMicros;
+  }
+
   /** Returns when the next ping is due, or {@link Long#MAX_VALUE}. */
   long getPingMicros() {
     if (announcedBackground != isInBackground()) {
@@ -199,7 +233,8 @@ final class Liveness {
     }
     if (state != State.HEALTHY) {
       if (retryCount < RETRY_COUNT) {
-        return overdueSinceMicros + retryCount * RETRY_INTERVAL_MICROS;
+        return overdueSinceMicros
+            + retryCount * (busy ? BUSY_RETRY_INTERVAL_MICROS : RETRY_INTERVAL_MICROS);
       }
       // The initiator's search probes instead: over TCP on new connections, and for its heartbeats.
       if (lastPacketMicros <= lastRequestMicros

@@ -43,6 +43,8 @@ final class PacketExchange {
   private final Liveness liveness;
   private final AckTracker acks = new AckTracker();
   private final SegmentReceiver receiver = new SegmentReceiver();
+  private final BacklogBarrier barrier = new BacklogBarrier();
+  private boolean pingFollows;
 
   PacketExchange(
       PacketCodec codec,
@@ -61,6 +63,15 @@ final class PacketExchange {
   PacketCodec.@Nullable Decoded decodePacket(byte[] encoded) {
     PacketCodec.Decoded decoded = codec.decodePacket(encoded);
     return decoded == null || acks.isDuplicate(decoded.number()) ? null : decoded;
+  }
+
+  BacklogBarrier getBarrier() {
+    return barrier;
+  }
+
+  /** While {@code follows}, a challenge gets no answer of its own, because a ping will echo it. */
+  void setPingFollows(boolean follows) {
+    pingFollows = follows;
   }
 
   boolean hasGap() {
@@ -112,7 +123,8 @@ final class PacketExchange {
       acks.limitRanges(UNAUTHORIZED_RANGE_COUNT);
       receiver.limitDeliveredSegments(UNAUTHORIZED_SEGMENT_COUNT);
     }
-    boolean challenged = path.getToken() != 0 && path.getToken() != previousToken;
+    barrier.recordPacket(packet, receiver.getNextSegment());
+    boolean challenged = !pingFollows && path.getToken() != 0 && path.getToken() != previousToken;
     if (packet.hasTicket()) {
       codec
           .getCipher()
@@ -123,12 +135,14 @@ final class PacketExchange {
                   .build());
     }
     if (packet.getPing() || challenged) {
-      Packet.Builder answer = createControlPacket(nowMicros);
+      Packet.Builder answer = addBacklogEnd(createControlPacket(nowMicros));
+      // This host, too, must learn that it is heard before it sends its backlog.
+      answer.setPing(packet.getResuming() && liveness.isSuspected());
       Ticket ticket = path.getToken() == 0 ? codec.getCipher().pollTicket() : null;
       if (ticket != null) {
         answer.setTicket(ticket);
       }
-      path.sendPacket(encodePacket(path, answer, false, nowMicros));
+      path.sendPacket(encodePacket(path, answer, answer.getPing() && path.isActive(), nowMicros));
     }
   }
 
@@ -205,6 +219,15 @@ final class PacketExchange {
     return acks.getDueMicros();
   }
 
+  /** Tells a resuming device where its backlog ends, once all of that has left. */
+  void sendDueBacklogEnd(long nowMicros) {
+    if (!paths.getActivePaths().isEmpty() && barrier.isAnswerOwed() && !streams.hasSegment()) {
+      NetworkPath path = paths.getActivePaths().get(0);
+      path.sendPacket(
+          encodePacket(path, addBacklogEnd(createControlPacket(nowMicros)), false, nowMicros));
+    }
+  }
+
   /** Sends a packet that needs no answer. */
   void sendAck(NetworkPath path, long nowMicros) {
     path.sendPacket(encodePacket(path, createControlPacket(nowMicros), false, nowMicros));
@@ -221,6 +244,7 @@ final class PacketExchange {
             path,
             createControlPacket(nowMicros)
                 .setPing(true)
+                .setResuming(barrier.needsAnswer())
                 .setParallel(paths.announcesParallelPaths(path)),
             path.isActive(),
             nowMicros));
@@ -241,6 +265,14 @@ final class PacketExchange {
     Packet.Builder packet =
         Packet.newBuilder().setDrained(sender.isDrained()).setMore(streams.hasSegment());
     return acks.isAckPending() ? addAck(packet, nowMicros) : packet;
+  }
+
+  private Packet.Builder addBacklogEnd(Packet.Builder packet) {
+    if (barrier.isAnswerOwed() && !streams.hasSegment()) {
+      barrier.markAnswered();
+      packet.setBacklogEnd(1 + sender.countSentSegments());
+    }
+    return packet;
   }
 
   private Packet.Builder addAck(Packet.Builder packet, long nowMicros) {

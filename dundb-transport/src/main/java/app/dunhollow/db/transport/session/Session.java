@@ -3,9 +3,9 @@ package app.dunhollow.db.transport.session;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.PeerLiveness;
 import app.dunhollow.db.transport.packet.PacketChannel;
-import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.path.ChannelSearch;
 import app.dunhollow.db.transport.path.DeadlineTimer;
+import app.dunhollow.db.transport.path.HostPaths;
 import app.dunhollow.db.transport.path.NetworkPath;
 import app.dunhollow.db.transport.path.PathFinder;
 import app.dunhollow.db.transport.path.PathSet;
@@ -42,6 +42,11 @@ final class Session implements PathFinder.Listener {
 
   private static final int CONFIRMATION_COPY_COUNT = 2;
 
+  /**
+   * A host's answer to a reconnect usually leaves within this time, and carries the handshake's.
+   */
+  private static final long RESPONSE_DELAY_MICROS = 20_000;
+
   private final SessionContext context;
   private final PeerContext peer;
   private final PacketCodec codec;
@@ -56,14 +61,16 @@ final class Session implements PathFinder.Listener {
   private final long startMicros;
   private Runnable onChange = () -> {};
   private @Nullable PathFinder pathFinder;
+  private @Nullable PathReporter pathReporter;
   private List<NetworkPath> usedPaths = List.of();
   private long clockOffsetMillis;
   private long confirmationMicros;
   private long lastInitiationMicros;
+  private long responseDueMicros = Long.MIN_VALUE;
   private long lastUsedMicros;
-  private long reportedRoundTripMicros;
   private long addressRenewalMicros = Long.MIN_VALUE;
   private volatile boolean confirmed;
+  private boolean suspected;
   private boolean usable;
   private boolean updateRequested;
   private boolean closed;
@@ -135,12 +142,25 @@ final class Session implements PathFinder.Listener {
    * Starts the initiator's end with the channels of its handshake, and the packet that ended it.
    */
   void startInitiator(ChannelSearch search, PacketChannel channel, byte[] firstPacket) {
+    boolean savesPackets = search.reconnectsOnShortPath(rtt.getMinMicros());
+    if (savesPackets) {
+      HostPaths.Path knownPath = search.findHostPath();
+      limitRepairs(knownPath == null ? rtt.getMinMicros() : knownPath.roundTripMicros());
+      liveness.getHeartbeats().askAtOnce();
+    }
+    pathReporter =
+        new PathReporter(
+            context.policy().getHostPaths(), peer.id(), rtt, paths, liveness.getHeartbeats());
     PathFinder finder = new PathFinder(context.getEnvironment(), peer, search, paths, this);
     pathFinder = finder;
     NetworkPath path = paths.recordHandshake(channel, 0);
     finder.confirmPath();
+    exchange.setPingFollows(savesPackets);
     onPacket(channel, firstPacket);
-    for (int count = 0; count < (path.isReliable() ? 1 : CONFIRMATION_COPY_COUNT); count++) {
+    exchange.setPingFollows(false);
+    for (int count = 0;
+        count < (path.isReliable() || savesPackets ? 1 : CONFIRMATION_COPY_COUNT);
+        count++) {
       sendPing(path);
     }
   }
@@ -148,6 +168,16 @@ final class Session implements PathFinder.Listener {
   /** See {@link PathSet#expectParallelPaths}. */
   void expectParallelPaths() {
     paths.expectParallelPaths();
+  }
+
+  /** See {@link ReliableSender#limitRepairs}. */
+  void limitRepairs(long roundTripMicros) {
+    sender.limitRepairs(roundTripMicros);
+  }
+
+  /** Lets the responder's first packet wait for data. Call it before the first initiation. */
+  void delayResponse() {
+    responseDueMicros = startMicros + RESPONSE_DELAY_MICROS;
   }
 
   /** Returns whether a repeated handshake belongs to this session. Needs no lock. */
@@ -165,7 +195,9 @@ final class Session implements PathFinder.Listener {
       NetworkPath path = paths.recordHandshake(channel, byteCount);
       if (!path.isActive() || nowMicros - lastInitiationMicros >= FLIGHT_GAP_MICROS) {
         context.validatedAddresses().grantAllowance(peer.id(), path, nowMicros);
-        exchange.sendAck(path, nowMicros);
+        if (nowMicros >= responseDueMicros || !path.isActive()) {
+          exchange.sendAck(path, nowMicros);
+        }
       }
       lastInitiationMicros = nowMicros;
       requestUpdate();
@@ -205,7 +237,12 @@ final class Session implements PathFinder.Listener {
       try {
         exchange.receivePacket(channel, decoded, encoded.length, nowMicros);
         renewValidatedAddress(channel, nowMicros);
-        reportPath();
+        if (pathReporter != null) {
+          pathReporter.reportChanges(nowMicros);
+        }
+        if (exchange.getBarrier().isAwaited()) {
+          context.policy().recordResumingHost(nowMicros);
+        }
         if (pathFinder != null && decoded.packet().getBulk()) {
           pathFinder.recordBulkPacket(channel, encoded.length, nowMicros);
         } else if (pathFinder != null && decoded.packet().getSegmentsCount() > 0) {
@@ -269,7 +306,6 @@ final class Session implements PathFinder.Listener {
     if (!usedPaths.equals(paths.getActivePaths())) {
       usedPaths = paths.getActivePaths();
       addressRenewalMicros = nowMicros;
-      reportedRoundTripMicros = 0;
       sender.handlePathChange(nowMicros);
       if (pathFinder != null) {
         pathFinder.handlePathChange();
@@ -298,6 +334,7 @@ final class Session implements PathFinder.Listener {
     if (!liveness.isSuspected() || paths.isReliable()) {
       dueMicros = Math.min(dueMicros, exchange.sendPayloads(updateTask, nowMicros));
     }
+    exchange.sendDueBacklogEnd(nowMicros);
     dueMicros = Math.min(dueMicros, Math.min(ackMicros, sender.getDueMicros()));
     timer.moveTo(
         sender.getOverdueMicros() > nowMicros
@@ -328,19 +365,6 @@ final class Session implements PathFinder.Listener {
     onChange.run();
   }
 
-  private void reportPath() {
-    if (pathFinder != null && rtt.hasSample() && rtt.getMinMicros() != reportedRoundTripMicros) {
-      reportedRoundTripMicros = rtt.getMinMicros();
-      context
-          .policy()
-          .getHostPaths()
-          .recordPath(
-              peer.id(),
-              reportedRoundTripMicros,
-              paths.isReliable() ? Protocol.STREAM : Protocol.DATAGRAM);
-    }
-  }
-
   private void renewValidatedAddress(PacketChannel channel, long nowMicros) {
     if (pathFinder == null
         && nowMicros >= addressRenewalMicros
@@ -365,12 +389,19 @@ final class Session implements PathFinder.Listener {
     if (nowMicros >= timeoutMicros || liveness.isSuspected()) {
       close("Session not confirmed within " + CONFIRMATION_TIMEOUT_MICROS / 1_000 + " ms");
     }
+    if (codec.getSentCount() == 0 && responseDueMicros != Long.MIN_VALUE && !usedPaths.isEmpty()) {
+      if (nowMicros < responseDueMicros) {
+        return responseDueMicros;
+      }
+      exchange.sendAck(usedPaths.get(0), nowMicros);
+    }
     return timeoutMicros;
   }
 
   /** Returns when to check again. */
   private long updateLiveness(long nowMicros) {
     Liveness.State previous = liveness.getState();
+    liveness.updateTimeout(nowMicros);
     liveness.updateState(sender.getOverdueMicros(), paths, nowMicros);
     Liveness.State state = liveness.getState();
     if (state == Liveness.State.EXPIRED || (liveness.isSuspected() && streams.isEmpty())) {
@@ -379,22 +410,32 @@ final class Session implements PathFinder.Listener {
     }
     if (state != previous && state == Liveness.State.OVERDUE) {
       sender.retransmitOverdue(nowMicros);
-    } else if (!streams.isSuspected() && liveness.isSuspected()) {
+    } else if (!suspected && liveness.isSuspected()) {
       sender.restart(nowMicros);
+      if (pathFinder != null && streams.isResumable()) {
+        exchange.getBarrier().startWaiting();
+      }
     }
+    suspected = liveness.isSuspected();
+    boolean awaitsBacklog = exchange.getBarrier().isAwaited();
     if (pathFinder != null) {
       pathFinder.setSearching(state != Liveness.State.HEALTHY);
+      pathFinder.setSuspendedHost(suspected && awaitsBacklog ? peer.id() : null);
     }
+    if (liveness.getHeartbeats().isResumable() && !streams.isResumable() && rtt.hasSample()) {
+      limitRepairs(rtt.getMinMicros());
+    }
+    streams.setResumable(liveness.getHeartbeats().isResumable());
     streams.setStalled(liveness.isStalled());
-    streams.setSuspected(liveness.isSuspected());
-    if (usable == (liveness.isSuspected() || liveness.isStalled())) {
+    streams.setSuspected(suspected || awaitsBacklog);
+    if (usable == (suspected || awaitsBacklog || liveness.isStalled())) {
       usable = !usable;
       onChange.run();
     }
     if (usedPaths.isEmpty()) {
       return liveness.getStateEndMicros();
     }
-    if (nowMicros >= liveness.getPingMicros()) {
+    if (nowMicros >= getPingMicros()) {
       (state == Liveness.State.HEALTHY ? usedPaths.subList(0, 1) : usedPaths)
           .forEach(path -> exchange.sendPing(path, nowMicros));
     }
@@ -402,8 +443,18 @@ final class Session implements PathFinder.Listener {
       exchange.sendAck(usedPaths.get(0), nowMicros);
     }
     return Math.min(
-        Math.min(liveness.getPingMicros(), liveness.getHeartbeatMicros()),
-        liveness.getStateEndMicros());
+        Math.min(getPingMicros(), liveness.getHeartbeatMicros()), liveness.getStateEndMicros());
+  }
+
+  private long getPingMicros() {
+    if (pathFinder != null && pathFinder.usesRetryBudget()) {
+      return Long.MAX_VALUE;
+    }
+    return exchange.getBarrier().needsAnswer()
+        ? Math.min(
+            liveness.getPingMicros(),
+            liveness.getLastRequestMicros() + BacklogBarrier.REQUEST_INTERVAL_MICROS)
+        : liveness.getPingMicros();
   }
 
   @Override

@@ -1,5 +1,7 @@
 package app.dunhollow.db.transport.session;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.transport.noise.Handshaker;
 import app.dunhollow.db.transport.packet.PacketNetwork;
@@ -8,6 +10,7 @@ import app.dunhollow.db.transport.path.ValidatedAddresses;
 import app.dunhollow.db.transport.recovery.SharedBottlenecks;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * What the sessions of one machine share. Each part is thread-safe.
@@ -22,7 +25,12 @@ record SessionContext(
     SharedBottlenecks bottlenecks,
     ValidatedAddresses validatedAddresses,
     AtomicLong unauthorizedBytes,
-    AtomicBoolean followsPeers) {
+    AtomicBoolean followsPeers,
+    AtomicReference<HandshakeAdmission> admission) {
+  HandshakeAdmission getAdmission() {
+    return requireNonNull(admission.get());
+  }
+
   Environment getEnvironment() {
     return policy.getEnvironment();
   }

@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -94,7 +95,12 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
             new SharedBottlenecks(),
             new ValidatedAddresses(),
             new AtomicLong(),
-            new AtomicBoolean());
+            new AtomicBoolean(),
+            new AtomicReference<>(
+                (purpose, start, refuser) -> {
+                  start.run();
+                  return true;
+                }));
     initiations = new InitiationReader(context, handshakes, this::acceptSession);
   }
 
@@ -203,7 +209,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
 
   /** Makes {@code admission} decide on each later handshake that another machine starts. */
   public void setHandshakeAdmission(HandshakeAdmission admission) {
-    initiations.setAdmission(admission);
+    context.admission().set(admission);
   }
 
   /**
@@ -279,7 +285,12 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
                   .acceptedSessions()
                   .addSession(accepted.dialId(), accepted.codec().getSessionId(), session));
           chargeSession(sessions.getPeer(), session);
-          if (accepted.parallel()) {
+          if (accepted.lastPart().getRoundTripHint() > 0) {
+            session.delayResponse();
+            session.limitRepairs(
+                accepted.lastPart().getRoundTripHint() * InitiationWriter.ROUND_TRIP_HINT_MICROS);
+          }
+          if (accepted.lastPart().getParallel()) {
             session.expectParallelPaths();
           }
           try {

@@ -131,6 +131,13 @@ public final class MultiplexedStream implements PeerStream {
   }
 
   @Override
+  public boolean isResumable() {
+    synchronized (peer) {
+      return multiplexer != null && multiplexer.isResumable();
+    }
+  }
+
+  @Override
   public boolean isCongested() {
     synchronized (peer) {
       return multiplexer != null && multiplexer.isCongested();

@@ -43,6 +43,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private boolean confirmed;
   private long outOfOrderBytes;
   private boolean congested;
+  private boolean resumable;
   private boolean stalled;
   private boolean suspected;
 
@@ -130,8 +131,13 @@ public final class StreamMultiplexer implements SegmentSource {
     streams.values().forEach(stream -> stream.notifyListener(StreamListener::onConfirmed));
   }
 
-  public boolean isSuspected() {
-    return suspected;
+  /** See {@link PeerStream#isResumable}. */
+  public void setResumable(boolean newResumable) {
+    resumable = newResumable;
+  }
+
+  public boolean isResumable() {
+    return resumable;
   }
 
   public void setStalled(boolean newStalled) {

@@ -100,7 +100,7 @@ class DialPolicyTest {
   }
 
   /** Sends nothing, so that only the registration's packets cross the link. */
-  private static final class ProbeCounter implements ChannelSearch.Owner {
+  private static final class ProbeCounter implements SearchOwner {
     int probeCount;
 
     @Override

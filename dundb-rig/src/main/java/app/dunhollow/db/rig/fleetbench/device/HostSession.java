@@ -45,6 +45,7 @@ final class HostSession implements StreamListener {
   private JoinHedging.DonorState dialState = JoinHedging.DonorState.CONNECTING;
   private boolean fleetOverloaded;
   private boolean answered;
+  private boolean caughtUp;
   private boolean suspected;
   private boolean closed;
   private Route hostRoute = Route.getDefaultInstance();
@@ -98,6 +99,10 @@ final class HostSession implements StreamListener {
     return answered && !suspected;
   }
 
+  boolean isSuspected() {
+    return suspected;
+  }
+
   Route getHostRoute() {
     return hostRoute;
   }
@@ -119,7 +124,7 @@ final class HostSession implements StreamListener {
   void sendBatch() {
     batchQueued = false;
     cancelPositionTimer();
-    if (closed || member.isJoining()) {
+    if (closed || member.isJoining() || suspected) {
       return;
     }
     MemberLog log = member.log;
@@ -230,11 +235,18 @@ final class HostSession implements StreamListener {
     if (closed) {
       return;
     }
-    // As in production, only a join outlasts an outage.
-    if (suspected && !member.isJoining()) {
+    // As in production, a join or a quiet session outlasts an outage.
+    boolean quiet = caughtUp && active && download == null && upload == null;
+    if (suspected && !member.isJoining() && !(quiet && stream.isResumable())) {
       endSession(0);
-    } else {
-      member.updateSessions();
+      return;
+    }
+    member.updateSessions();
+    if (!suspected && !member.isJoining() && sentPosition < member.log.getPosition()) {
+      queueBatch();
+    }
+    if (!suspected && caughtUp) {
+      member.handleCaughtUp(this);
     }
   }
 
@@ -296,6 +308,7 @@ final class HostSession implements StreamListener {
       awaitedEnd = null;
       recordPosition(end);
       link.cursorOutdated = false;
+      caughtUp = true;
       if (member.isJoining()) {
         queueBatch();
       }
@@ -362,7 +375,8 @@ final class HostSession implements StreamListener {
           .build();
     }
     SessionState.Builder state = createState(describeLog(false));
-    if (link.cursor == null) {
+    if (link.cursor == null
+        && (priority == DialPriority.HIGH || member.log.hasUnreplicatedEntries())) {
       state.setFounding(member.group.founding);
     }
     return message.setState(state).setWallMillis(System.currentTimeMillis()).build();

@@ -276,6 +276,7 @@ final class LoadMember implements JoinHedging.Donors {
     Candidate candidate =
         candidates.stream().filter(each -> each.id().equals(host.id())).findAny().orElse(null);
     if (candidate == null
+        || (link.session != null && link.session.isSuspected() && upstream != null)
         || (link.session != null
             && link.session.getState() != JoinHedging.DonorState.CONNECTED
             && requireNonNull(hostPolicy)
@@ -291,6 +292,8 @@ final class LoadMember implements JoinHedging.Donors {
       boolean expectsBacklog =
           candidate.priority() == DialPriority.NORMAL
               && preferred
+              && links.stream()
+                  .noneMatch(other -> other.session != null && other.session.isSuspected())
               && requireNonNull(hostPolicy).isExpectedSource(hosts, host.id());
       link.session =
           new HostSession(this, link, expectsBacklog ? DialPriority.HIGH : candidate.priority());

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** The groups and devices of one loop, and which of those are connected. */
 final class Population {
   /** Lets the device's last message arrive, from which the host takes its cursor. */
-  private static final long LINGER_MILLIS = 5;
+  private static final long LINGER_MILLIS = 500;
 
   private static final long POLL_INTERVAL_MILLIS = 100;
 
@@ -61,26 +61,29 @@ final class Population {
    * {@code skippedCount} that {@link #setOnlineCount} takes first.
    */
   CompletableFuture<Void> createCursors(int skippedCount) {
+    CompletableFuture<Void> offline = new CompletableFuture<>();
     return TaskWindow.runTasks(
-        context.loop,
-        Math.max(0, offlineDevices.size() - skippedCount),
-        concurrency,
-        (index, onEnd) -> {
-          LoadDevice device = offlineDevices.get(index);
-          device.connect(
-              null,
-              () ->
-                  context.loop.schedule(
-                      LINGER_MILLIS,
-                      () -> {
-                        device.disconnect();
-                        onEnd.run();
-                      }));
-          return () -> {
-            device.disconnect();
-            context.reportFailure("A device of the setup did not connect");
-          };
-        });
+            context.loop,
+            Math.max(0, offlineDevices.size() - skippedCount),
+            concurrency,
+            (index, onEnd) -> {
+              LoadDevice device = offlineDevices.get(index);
+              device.connect(
+                  null,
+                  () -> {
+                    context.loop.schedule(LINGER_MILLIS, device::disconnect);
+                    onEnd.run();
+                  });
+              return () -> {
+                device.disconnect();
+                context.reportFailure("A device of the setup did not connect");
+              };
+            })
+        .thenCompose(
+            unused -> {
+              context.loop.schedule(2 * LINGER_MILLIS, () -> offline.complete(null));
+              return offline;
+            });
   }
 
   /** Connects or disconnects devices, until {@code totalCount} are online. */

@@ -13,6 +13,8 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   /** The kernel retransmits about this often after a short outage. */
   private static final int MAX_RETRANSMISSION_MILLIS = 2_000;
 
+  private static final long FIRST_SYN_TIMEOUT_MILLIS = 1_000;
+
   private final ShardSockets sockets;
   private final Server server;
   private final boolean reliable;
@@ -24,6 +26,7 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
   /** The events of a TCP connection whose link is cut, in both directions. */
   private @Nullable List<Runnable> stalledEvents;
 
+  private int synRetryCount;
   private boolean closed;
 
   LoadChannel(
@@ -179,7 +182,9 @@ final class LoadChannel implements PacketChannel, TcpFlow.Listener {
       List<Runnable> events = new ArrayList<>(List.of(event));
       stalledEvents = events;
       sockets.loop.schedule(
-          ThreadLocalRandom.current().nextInt(MAX_RETRANSMISSION_MILLIS),
+          flow == null
+              ? FIRST_SYN_TIMEOUT_MILLIS << synRetryCount++
+              : ThreadLocalRandom.current().nextInt(MAX_RETRANSMISSION_MILLIS),
           () -> {
             stalledEvents = null;
             events.forEach(this::deliverEvent);
