@@ -75,6 +75,9 @@ A rule's id was the migration's name and the statement's index, so an app versio
 column or pair of tables, and the hash in a result's salt includes the statement. The other run's results thus look like those of outdated inputs, which the backlog already corrects.
 Preferring the run with more statements matters: otherwise the other run's second conversion of a column would follow the first run's only one.
 
+A variant of the property test, in which each device pads its migrations differently, then found a second cause in 1 of 250 seeds. A conversion in place is a rebuild, which lists all columns. A concurrent
+rebuild for another column thus brought the former one back, or made both ids aliases, so that the rule read its own result. `ConvertedColumns` now maps such an id to its replacement.
+
 An id from the statement's text was rejected, because a corrected statement would derive new keys, and so duplicate each row that an app has edited.
 
 ## OR IGNORE

@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Devices write, upgrade and sync in a random order, by commits and snapshots and under wrong
@@ -71,6 +73,13 @@ class NamedMigrationPropertyTest {
       throws SQLException {
     variesStatements = true;
     rowsEqualOneRunOnSqlite(seed, directory);
+  }
+
+  @Test
+  @ExpectedToFail("The effective run's result looks like a late input to the next conversion")
+  void otherStatementRepeatsNoLaterConversionWithAnEditedInput(@TempDir Path directory)
+      throws SQLException {
+    runsWithOtherStatementsOfEqualEffectCoincide(228, directory);
   }
 
   @ParameterizedTest

@@ -69,6 +69,17 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertFirstRows("SELECT duration, points FROM tasks", "[[60, 10]]");
   }
 
+  @ParameterizedTest
+  @CsvSource({"units, -1000", "units, 1000", "points, -1000", "points, 1000"})
+  void concurrentConversionOfAnotherColumnKeepsThisOne(String otherName, long offsetMillis) {
+    first.migrate("units", TO_SECONDS);
+    clock.wallMillis += offsetMillis;
+    second.migrate(otherName, SCALE_POINTS);
+    second.execute("INSERT INTO tasks VALUES ('dog', 2, 20)");
+
+    assertFirstRows("SELECT * FROM tasks ORDER BY id", "[[cat, 60, 10], [dog, 120, 20]]");
+  }
+
   /** Each digit is the index of a data statement; the result must be that of one whole run. */
   @ParameterizedTest
   @CsvSource({

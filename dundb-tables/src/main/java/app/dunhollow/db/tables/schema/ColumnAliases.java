@@ -36,6 +36,7 @@ public record ColumnAliases(Map<String, String> storedIds) {
       if (column != null
           && column.id().equals(otherColumns.get(index).id())
           && !column.isCounter()
+          && !ConvertedColumns.isConversion(replacing, columns.get(index), otherColumns.get(index))
           && result.getValueColumns().contains(column)
           && List.of(storedId, aliasId).contains(result.getStoredId(column))
           && (result.findStoredColumn(storedId) == null || result.findStoredColumn(aliasId) == null)

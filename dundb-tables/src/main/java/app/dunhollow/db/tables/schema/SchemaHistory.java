@@ -215,7 +215,8 @@ final class SchemaHistory {
       return change;
     }
     if (change.action() == SchemaChange.Action.REBUILD) {
-      for (SchemaChange other : changesByTable.getOrDefault(table.getId(), List.of())) {
+      List<SchemaChange> earlier = changesByTable.getOrDefault(table.getId(), List.of());
+      for (SchemaChange other : earlier) {
         if (other.action() == change.action() && other.revision() == change.revision()) {
           table =
               ColumnAliases.addAliases(
@@ -223,6 +224,8 @@ final class SchemaHistory {
         }
       }
       objects.putTable(table);
+      return ConvertedColumns.keepConversions(
+          table, earlier, table.getAliases().replaceAliases(change));
     }
     return table.getAliases().replaceAliases(change);
   }
