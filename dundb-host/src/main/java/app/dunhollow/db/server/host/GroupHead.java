@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's valid {@link HeadRecord} and its log. Confined to the group's executor. */
 record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
+  /** Far below the limit for control records, which only the engine enforces. */
+  private static final long MAX_CONTROL_BYTES = 16L << 20;
+
   /** Authenticated entries, and the head record with the members that they admit. */
   record Additions(List<Entry> entries, HeadRecord record) {}
 
@@ -63,8 +66,7 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   }
 
   boolean isMember(MachineId device) {
-    return isWriter(device)
-        || Collections.binarySearch(record.getReadersList(), device.bytes(), Bytes.ORDER) >= 0;
+    return isMember(record, device);
   }
 
   QuotaUsage measureUsage() {
@@ -91,8 +93,9 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   /**
    * Returns the authenticated entries, or null unless each is in the log or is an ordinary commit:
    * unsplit, by a present writer, within the quota, and directly after the only tip of its chain.
-   * So may be one of the {@link OrdinaryAdmissions} by {@code admitter}, a present host. The engine
-   * decides all other cases, and reports invalid input.
+   * So may be one of the {@link OrdinaryAdmissions} by {@code admitter}, a present host, or a
+   * present device's registration of an account key. The engine decides all other cases, and
+   * reports invalid input.
    */
   @Nullable Additions validateEntries(
       List<Entry> entries, boolean fromHost, @Nullable MachineId admitter, Scheduler scheduler) {
@@ -112,7 +115,8 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
                   : null;
           boolean ordinaryCommit =
               entry.getKind() == Entry.KIND_COMMIT && isWriter(newRecord, entry.getAuthor());
-          if ((admitted == null && !ordinaryCommit)
+          boolean registration = admitted == null && isRegistration(entry, newRecord);
+          if ((admitted == null && !ordinaryCommit && !registration)
               || parents.size() > 1
               || !parents.equals(entry.getParents())
               || (remainingBytes < 0 && !fromHost)) {
@@ -121,6 +125,9 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
           tips.put(chain, List.of(entry.getId()));
           if (admitted != null) {
             newRecord = OrdinaryAdmissions.addMember(newRecord, admitted);
+          } else if (registration) {
+            newRecord =
+                newRecord.toBuilder().setNextSequence(newRecord.getNextSequence() + 1).build();
           }
         }
       }
@@ -166,6 +173,18 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
             record.getRequirement(),
             log.getAncestry().getLastId(entry.getBranch()).chain(),
             entry.getSequence());
+  }
+
+  private boolean isRegistration(Entry entry, HeadRecord newRecord) {
+    return entry.isControl()
+        && log.getControlBytes() < MAX_CONTROL_BYTES
+        && isMember(newRecord, entry.getAuthor())
+        && OrdinaryAdmissions.isRegistration(entry.getPayload());
+  }
+
+  private static boolean isMember(HeadRecord record, MachineId device) {
+    return isWriter(record, device)
+        || Collections.binarySearch(record.getReadersList(), device.bytes(), Bytes.ORDER) >= 0;
   }
 
   private static boolean isWriter(HeadRecord record, MachineId device) {

@@ -3,12 +3,16 @@ package app.dunhollow.db.server.host;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.EntryLog;
+import app.dunhollow.db.replication.membership.AccountKeys;
+import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.HeadRecord;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -62,6 +66,44 @@ class HeadReplicaTest {
 
     assertThat(member.texts).containsExactlyInAnyOrder("first", "second", "third", "fourth");
     assertThat(founder.texts).isEqualTo(member.texts);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
+  void joinAndRegistrationOfAnAccountKeyLoadNoEngine() {
+    founder.replica.requireFeatureLevel(AccountKeys.LEVEL);
+    founder.replica.flush();
+    fleet.scheduler.advanceTime(20_000);
+    double loadCount = countEngineLoads();
+
+    VirtualDevice joiner = founder.startJoiner().awaitWritable();
+    MachineId accountKey = Identity.generate(fleet.random).getId();
+    joiner.replica.appendControl(
+        new AccountKeys(joiner.replica.getMembership(), joiner.key.getId())
+            .createRegistration(
+                accountKey, joiner.replica.getKeyRing().getHeadKeys(), fleet.random));
+    joiner.writeText("second");
+    joiner.awaitReplicated();
+    fleet.awaitSettled(List.of(founder));
+
+    assertThat(new KeyAccess(member.replica.getMembership()).getRecipients()).contains(accountKey);
+    assertThat(countEngineLoads()).isEqualTo(loadCount);
+  }
+
+  @Test
+  void joinLoadsNoEngineAfterAnAdminHasRemovedHerFirstDevice() {
+    founder.createInvitation(new InvitationOptions(Role.ADMIN, 600_000, 0, true));
+    VirtualDevice successor = founder.startJoiner().awaitWritable();
+    fleet.scheduler.advanceTime(20_000);
+    founder.stop();
+    successor.replica.removeDevice(founder.key.getId());
+    fleet.scheduler.advanceTime(20_000);
+    assertThat(member.replica.getMembership().isRemoved(founder.key.getId())).isTrue();
+    successor.createInvitation(InvitationOptions.DEFAULT);
+    fleet.scheduler.advanceTime(20_000);
+    double loadCount = countEngineLoads();
+
+    assertThat(successor.startJoiner().awaitWritable().texts).contains("first");
     assertThat(countEngineLoads()).isEqualTo(loadCount);
   }
 

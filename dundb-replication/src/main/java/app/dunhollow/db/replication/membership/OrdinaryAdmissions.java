@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrdinaryAdmissions {
   private static final int MAX_INVITATION_COUNT = 16;
+  private static final int MAX_REGISTRATION_BYTES = 1_024;
 
   /** The effect of one admission. */
   public record NewMember(MachineId device, boolean canWrite) {}
@@ -40,7 +41,7 @@ public final class OrdinaryAdmissions {
     AuthorityGraph graph = membership.getGraph();
     Resolution resolution = membership.getResolution();
     // With these, an admission can change the effect of a stored record.
-    if (!graph.proposals.isEmpty()
+    if (resolution.acceptedProposals.size() < graph.proposals.size()
         || !graph.deletions.isEmpty()
         || membership.hasUnlinkedRecord()
         || !membership.getHosts().stream()
@@ -157,6 +158,16 @@ public final class OrdinaryAdmissions {
             ? builder.clearWriters().addAllWriters(devices)
             : builder.clearReaders().addAllReaders(devices))
         .build();
+  }
+
+  /**
+   * Returns whether a present device's control record {@code payload} registers an account key.
+   * That usually follows a join, and changes nothing in a head record but its next sequence.
+   */
+  public static boolean isRegistration(ByteString payload) {
+    ControlRecord content =
+        payload.size() <= MAX_REGISTRATION_BYTES ? Membership.parseRecord(payload) : null;
+    return content != null && content.hasAccountKey();
   }
 
   private static boolean mayKnowMachine(HeadRecord head, ByteString id) {
