@@ -12,12 +12,14 @@ import app.dunhollow.db.Role;
 import app.dunhollow.db.rig.cluster.LocalCluster;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +120,14 @@ abstract class AccountFleet {
 
   static List<String> listGroupIds(Device device) {
     return device.getGroups().stream().map(Group::getId).toList();
+  }
+
+  static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> files = Files.walk(source)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, target.resolve(source.relativize(file)));
+      }
+    }
   }
 
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -176,6 +177,38 @@ class AccountRemovalTest extends AccountFleet {
   }
 
   @Test
+  void proofOfAPendingRestoreEndsWithItsDevicesRemoval() throws Exception {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    Device friend = openDevice("friend", builder -> builder.listen("127.0.0.1:0"));
+    String address = friend.getAddresses().get(0);
+    String groupId = joinGroup(phone, friend.createGroup("Club", SCHEMA), Role.WRITER).getId();
+    awaitSynced(phone);
+    friend.close();
+    Device stolen = openDevice("stolen");
+    stolen.getAccount().restore(key);
+    waitUntil(() -> listGroupIds(stolen).contains(groupId));
+    String stolenId = stolen.getId();
+    waitUntil(
+        () ->
+            phone.getAccount().awaitSynced(Duration.ofMillis(200)).deviceIds().contains(stolenId));
+    stolen.close();
+    // Modified software would keep the pending join, but not ask the directory.
+    Files.delete(directory.resolve("stolen/account"));
+
+    phone.getAccount().restore(key);
+    phone.getAccount().removeDevice(stolenId);
+    openDevice("friend", builder -> builder.listen(address));
+    awaitSynced(phone);
+    phone.close();
+
+    assertThat(openDevice("stolen").getGroup(groupId).awaitWritable(TIMEOUT).state())
+        .isEqualTo(GroupState.REJECTED);
+    assertThat(restoreDevice("restored", key).getGroup(groupId).getStatus().state())
+        .isEqualTo(GroupState.WRITABLE);
+  }
+
+  @Test
   void stolenPhoneCannotRemoveALaterRestore() {
     Device phone = openDevice("phone");
     String key = phone.getAccount().create();
@@ -290,14 +323,6 @@ class AccountRemovalTest extends AccountFleet {
       return false;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
-    }
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, target.resolve(source.relativize(file)));
-      }
     }
   }
 }

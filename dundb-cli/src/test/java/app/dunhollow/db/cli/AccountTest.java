@@ -17,7 +17,9 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** What the owner of an account can do. */
@@ -194,6 +196,72 @@ class AccountTest extends AccountFleet {
     phone.close();
 
     assertThat(listGroupIds(restoreDevice("restored", key))).containsExactly(groupId);
+  }
+
+  @Test
+  void restoreAndLinkWorkAfterTheHostsHaveErasedTheLog() throws Exception {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    Group club = openDevice("friend").createGroup("Club", SCHEMA);
+    writeNote(club, "deleted");
+    club.execute("DELETE FROM notes");
+    writeNote(joinGroup(phone, club, Role.WRITER), "first");
+    awaitSynced(phone);
+    club.awaitCaughtUp(TIMEOUT);
+    club.rotateKey();
+    Instant purgeTime = Instant.now();
+    club.purge();
+    waitUntil(
+        () ->
+            Optional.ofNullable(club.getStorage().erasedBefore())
+                .filter(time -> !time.isBefore(purgeTime))
+                .isPresent());
+    writeNote(club, "second");
+
+    assertThat(readNotes(linkDevice("laptop", phone).getGroup(club.getId())))
+        .containsExactly("first", "second");
+    closeDevices();
+    assertThat(readNotes(restoreDevice("restored", key).getGroup(club.getId())))
+        .containsExactly("first", "second");
+  }
+
+  @Test
+  void restoredBackupKeepsItsAccountAndRemovesItsFormerId() throws Exception {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    String formerId = phone.getId();
+    phone.close();
+    copyDirectory(directory.resolve("phone"), directory.resolve("backup"));
+
+    Device backup = openDevice("backup");
+    waitUntil(() -> backup.getAccount().getStatus().deviceIds().size() == 2);
+    awaitSynced(backup);
+    backup.getAccount().removeDevice(formerId);
+
+    assertThat(awaitSynced(backup).deviceIds())
+        .containsExactly(backup.getId())
+        .doesNotContain(formerId);
+    backup.close();
+    assertThat(readNotes(restoreDevice("restored", key).getGroups().get(0)))
+        .containsExactly("first");
+  }
+
+  @Test
+  void soleDeviceLearnsOfARestoreFromItsGroups() throws Exception {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    phone.close();
+    Device restarted = openDevice("phone");
+    assertThat(restarted.syncOnce(TIMEOUT)).isTrue();
+
+    Device restored = openDevice("restored");
+    restored.getAccount().restore(key);
+    awaitSynced(restored);
+    String groupId = restored.createGroup("Crew", SCHEMA).getId();
+
+    waitUntil(() -> listGroupIds(restarted).contains(groupId));
   }
 
   @Test

@@ -14,9 +14,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -186,6 +188,49 @@ class PreviousReleaseTest {
     restartWith(oldMember.process(), newBuild);
 
     assertConvergence(List.of(oldMember, admin, joinAndWrite(newBuild, oldMember)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void accountLinksADeviceBesideAnOldMemberAndRestoresOneAfterItsUpgrade(boolean oldHosts) {
+    startServers(Collections.nCopies(3, oldHosts ? oldBuild : newBuild));
+    Node oldFounder = foundGroup(oldBuild);
+    Node phone = startNode(newBuild);
+    Object key =
+        Map.of("account_key", callAccount(phone, "POST", "", null).path("account_key").asText());
+    Node laptop = startNode(newBuild);
+    callAccount(laptop, "POST", "/link", callAccount(phone, "POST", "/link-codes", null));
+    awaitAccount(laptop);
+
+    phone.getClient().joinGroup(editAndInvite(oldFounder));
+    awaitStatus(phone, status -> status.path("state").asText().equals("WRITABLE"));
+    assertThat(awaitAccount(phone).path("uncovered_group_ids"))
+        .hasToString("[\"" + groupId + "\"]");
+    awaitAccount(laptop);
+    writeNote(laptop).requireSuccess();
+    assertConvergence(List.of(oldFounder, phone, laptop));
+    assertThat(getStatus(laptop).path("member_id")).isEqualTo(getStatus(phone).path("member_id"));
+
+    hosts.forEach(host -> restartWith(host, newBuild));
+    restartWith(oldFounder.process(), newBuild);
+    awaitLatestLevel(phone);
+    assertThat(awaitAccount(phone).path("uncovered_group_ids")).isEmpty();
+    List.of(oldFounder, phone, laptop).forEach(node -> node.process().kill());
+    Node restored = startNode(newBuild);
+    callAccount(restored, "POST", "/restore", key);
+    awaitAccount(restored);
+    assertConvergence(List.of(restored));
+  }
+
+  private static JsonNode callAccount(
+      Node device, String method, String resource, @Nullable Object body) {
+    return device.getClient().send(method, "/v1/account" + resource, body).requireSuccess();
+  }
+
+  private static JsonNode awaitAccount(Node device) {
+    JsonNode status = callAccount(device, "GET", "?wait=synced&timeout_ms=50000", null);
+    assertThat(status.path("synced").asBoolean()).as(status::toString).isTrue();
+    return status;
   }
 
   private void startServers(List<Build> hostBuilds) {

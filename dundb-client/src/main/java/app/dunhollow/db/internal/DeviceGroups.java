@@ -9,6 +9,8 @@ import app.dunhollow.db.internal.account.AccountGroups;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.internal.engine.GroupLock;
 import app.dunhollow.db.internal.startup.Preloader;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
 import java.util.List;
@@ -58,6 +60,12 @@ final class DeviceGroups implements AccountGroups {
   @Override
   public Supplier<GroupStatus> requestExchange(GroupId groupId) {
     return getHolder(groupId).requestExchange();
+  }
+
+  @Override
+  public @Nullable HostList findFleet() {
+    FleetCredential fleet = registry.getFleet();
+    return fleet == null ? null : fleet.getHostList();
   }
 
   @Override

@@ -60,10 +60,11 @@ public final class AccountCommands {
     ByteString encryptedKey = sync.getJoins().encryptKey(key);
     if (isActiveIn(key.getGroupId())) {
       checkKey(key);
-      groups.joinGroup(AccountInvitations.forDirectory(key), /* startsPaused= */ false);
+      groups.joinGroup(
+          AccountInvitations.forDirectory(key, groups.findFleet()), /* startsPaused= */ false);
       store.updateContent(file -> file.setEncryptedKey(encryptedKey));
     } else {
-      joinDirectory(AccountInvitations.forDirectory(key), encryptedKey);
+      joinDirectory(AccountInvitations.forDirectory(key, groups.findFleet()), encryptedKey);
     }
     sync.getJoins().beginRestore(key, true);
   }

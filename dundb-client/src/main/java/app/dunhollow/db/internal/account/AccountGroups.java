@@ -4,6 +4,7 @@ import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.membership.Founding;
 import java.util.List;
@@ -27,6 +28,9 @@ public interface AccountGroups {
 
   /** See {@link GroupEngine#requestExchange}. */
   Supplier<GroupStatus> requestExchange(GroupId groupId);
+
+  /** Returns the hosts of the groups that this device founds, or null. */
+  @Nullable HostList findFleet();
 
   /** Returns the founding record of a new group with {@code recoveryKey}. */
   Founding createFounding(MachineId recoveryKey);

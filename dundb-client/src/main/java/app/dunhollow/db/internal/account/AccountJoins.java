@@ -92,7 +92,9 @@ final class AccountJoins {
     GroupStatus status = accountKey == null ? null : groups.findStatus(directoryId);
     if (accountKey != null
         && (status == null || (status.state().isJoining() && !hasKey(directoryId)))) {
-      groups.joinGroup(AccountInvitations.forDirectory(accountKey), /* startsPaused= */ false);
+      groups.joinGroup(
+          AccountInvitations.forDirectory(accountKey, groups.findFleet()),
+          /* startsPaused= */ false);
     }
   }
 

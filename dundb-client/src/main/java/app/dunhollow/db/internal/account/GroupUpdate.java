@@ -134,7 +134,11 @@ final class GroupUpdate {
   private void applyRemovals(Set<MachineId> removals) {
     for (MachineId device : removals) {
       boolean inAccount = directory.knownDevices.contains(device);
-      if (!conditions.removalsOverdue() && !requireCaughtUp()) {
+      if (device.equals(replica.getId())) {
+        // A restored backup has yet to switch to its new key here, and would leave the group.
+        pendingRemovals.add(device);
+        pending = true;
+      } else if (!conditions.removalsOverdue() && !requireCaughtUp()) {
         pendingRemovals.add(device);
       } else if (inAccount ? isListed(device) : createLinks().listDevices().containsKey(device)) {
         applyRemoval(device);

@@ -6,12 +6,14 @@ import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Endpoint;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.JoinTicket;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The texts of an account, and the invitations with which its devices join its groups. */
 public final class AccountInvitations {
@@ -56,10 +58,25 @@ public final class AccountInvitations {
         membership.getFounding().getGroupId(), Invitation.NO_SECRET, donors, fallbacks.size());
   }
 
-  /** Returns {@code accountKey} in a form that leaves no secret in the directory's file or WAL. */
-  public static Invitation forDirectory(Invitation accountKey) {
-    JoinTicket ticket = createTicket(accountKey.withoutSecret().encode(), accountKey.getId());
-    return accountKey.withTicket(ticket.toBuilder().setRecovery(true).build(), accountKey);
+  /**
+   * Returns {@code accountKey} in a form that leaves no secret in the directory's file or WAL. A
+   * host of {@code fleet} takes its author's place, because all hosts in the key may have been
+   * replaced.
+   */
+  public static Invitation forDirectory(Invitation accountKey, @Nullable HostList fleet) {
+    Invitation donors = accountKey.withoutSecret();
+    List<Endpoint> hosts = accountKey.listHosts();
+    if (fleet != null && !hosts.isEmpty()) {
+      List<Endpoint> endpoints = new ArrayList<>(fleet.selectHosts(accountKey.getGroupId()));
+      endpoints.removeAll(hosts);
+      if (!endpoints.isEmpty()) {
+        endpoints.subList(1, endpoints.size()).clear();
+        endpoints.addAll(0, hosts);
+        donors = new Invitation(accountKey.getGroupId(), Invitation.NO_SECRET, endpoints, 0);
+      }
+    }
+    JoinTicket ticket = createTicket(donors.encode(), accountKey.getId());
+    return donors.withTicket(ticket.toBuilder().setRecovery(true).build(), accountKey);
   }
 
   /** Returns the invitation of the registration {@code registrationId} of {@code accountKey}. */

@@ -164,6 +164,10 @@ public final class Invitation {
     return donors;
   }
 
+  List<Endpoint> listHosts() {
+    return donors.subList(0, donors.size() - 1 - fallbackCount);
+  }
+
   /** Returns the fallback writers if there are hosts. A join that a host serves dials none. */
   public List<Endpoint> getStandbyWriters() {
     int startIndex = donors.size() - fallbackCount;

@@ -191,6 +191,10 @@ public final class SnapshotReceiver {
       SnapshotOffer offer, Manifest manifest, StagedControls controls) {
     KeyRing keyRing = state.createKeyRing(controls.getMembership());
     keyRing.addShares(channel.getPeer(), offer.getKeySharesList());
+    if (state.getGate().findAccountInvitation() != null) {
+      // The records with these shares follow the snapshot, and may arrive without the account key.
+      state.getKeyRing().addShares(channel.getPeer(), offer.getKeySharesList());
+    }
     return keyRing.findKey(manifest.getKeyId());
   }
 

@@ -17,6 +17,7 @@ import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.engine.ReplicaRouter;
 import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.membership.Founding;
@@ -191,6 +192,11 @@ final class AccountDevice implements AccountGroups {
   @Override
   public Supplier<GroupStatus> requestExchange(GroupId groupId) {
     return getEngine(groupId).requestExchange();
+  }
+
+  @Override
+  public @Nullable HostList findFleet() {
+    return fleet == null ? null : fleet.getHostList();
   }
 
   @Override
