@@ -17,7 +17,7 @@ class PlantedFaultsTest {
       patches = files.toList();
     }
 
-    assertThat(patches).hasSize(11);
+    assertThat(patches).hasSize(16);
     for (Path patch : patches) {
       List<String> lines =
           Files.readAllLines(patch).stream().dropWhile(line -> !line.startsWith("+++ b/")).toList();
