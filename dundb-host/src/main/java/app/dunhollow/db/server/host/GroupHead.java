@@ -156,7 +156,7 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   }
 
   /** Appends those of the validated {@code entries} that the log lacks. */
-  void appendNewEntries(List<Entry> entries) {
+  private void appendNewEntries(List<Entry> entries) {
     for (Entry entry : entries) {
       if (!log.getAncestry().containsEntry(entry.getId())) {
         log.appendEntry(entry, /* staged= */ false);

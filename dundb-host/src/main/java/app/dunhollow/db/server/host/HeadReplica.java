@@ -216,7 +216,7 @@ final class HeadReplica {
     boolean activates = session.isActivatedBy(message);
     if (!activates && !HeadSession.needsHead(message)) {
       boolean wasJoining = session.isJoining();
-      boolean handled = session.tryHandle(message, null);
+      boolean handled = session.tryHandle(message, null, this::appendEntries);
       eventWasLocal =
           !message.hasState() && !session.isReplyOwed() && wasJoining == session.isJoining();
       return handled;
@@ -229,7 +229,7 @@ final class HeadReplica {
     try {
       return activates
           ? loaded.log().isDurable() && session.tryActivate(message, loaded, policy, observer)
-          : session.tryHandle(message, loaded);
+          : session.tryHandle(message, loaded, this::appendEntries);
     } catch (CorruptRecordException e) {
       return false;
     } finally {
@@ -270,7 +270,7 @@ final class HeadReplica {
       if (additions == null) {
         return false;
       }
-      updateHead(loaded.appendEntries(additions, getStore()));
+      appendEntries(additions);
     } catch (CorruptRecordException e) {
       return false;
     }
@@ -532,6 +532,10 @@ final class HeadReplica {
     owners.setRecord(newHead.record());
     passedLogEnd = newHead.log().getEnd();
     return newHead;
+  }
+
+  private void appendEntries(GroupHead.Additions additions) {
+    updateHead(requireNonNull(head).appendEntries(additions, getStore()));
   }
 
   private void updateHead(GroupHead newHead) {

@@ -25,6 +25,7 @@ import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,20 +231,22 @@ final class HeadSession {
     return tryAnswer(message, head, policy, observer);
   }
 
-  boolean tryHandle(SyncMessage message, @Nullable GroupHead head) {
+  boolean tryHandle(
+      SyncMessage message, @Nullable GroupHead head, Consumer<GroupHead.Additions> appender) {
     if (opening != null || join != null || (differentHash != null && message.hasBatch())) {
       return false;
     }
     if (HeadMessages.isRouteChange(message)) {
       recordState(message.getState());
-    } else if (!HeadMessages.isTransferEnd(message) && !tryHandleBatch(message, head)) {
+    } else if (!HeadMessages.isTransferEnd(message) && !tryHandleBatch(message, head, appender)) {
       return false;
     }
     handleSideFields(message);
     return true;
   }
 
-  private boolean tryHandleBatch(SyncMessage message, @Nullable GroupHead head) {
+  private boolean tryHandleBatch(
+      SyncMessage message, @Nullable GroupHead head, Consumer<GroupHead.Additions> appender) {
     Batch batch = message.getBatch();
     long sentPosition = sender.getSentPrefix().getPosition();
     if (!HeadMessages.isOrdinaryBatch(message)
@@ -251,7 +254,7 @@ final class HeadSession {
             ? Long.compareUnsigned(batch.getStoredPosition(), sentPosition) > 0
             : head != null)
         || awaitedBatches.size() == MAX_AWAITED_BATCH_COUNT
-        || (head != null && !tryAppend(batch, head))) {
+        || (head != null && !tryAppend(batch, head, appender))) {
       return false;
     }
     // A passive session's positions are not worth a write, and its activation repeats them.
@@ -368,7 +371,7 @@ final class HeadSession {
     }
   }
 
-  private boolean tryAppend(Batch batch, GroupHead head) {
+  private boolean tryAppend(Batch batch, GroupHead head, Consumer<GroupHead.Additions> appender) {
     List<EntryId> assumedIds = HeadLogSender.findIds(batch.getAssumedList());
     List<Entry> entries = head.parseEntries(batch.getEntriesList());
     GroupHead.Additions additions =
@@ -382,7 +385,7 @@ final class HeadSession {
     if (additions == null) {
       return false;
     }
-    head.appendNewEntries(additions.entries());
+    appender.accept(additions);
     additions.entries().forEach(entry -> sender.recordHeldEntry(entry.getId(), head.log()));
     return true;
   }

@@ -15,6 +15,7 @@ import app.dunhollow.db.replication.membership.AccountKeys;
 import app.dunhollow.db.replication.membership.KeyAccess;
 import app.dunhollow.db.replication.membership.Role;
 import app.dunhollow.db.replication.proto.HeadRecord;
+import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
@@ -87,6 +88,17 @@ class HeadReplicaTest {
     fleet.awaitSettled(List.of(founder));
 
     assertThat(new KeyAccess(member.replica.getMembership()).getRecipients()).contains(accountKey);
+    assertThat(fleet.hosts)
+        .map(
+            host ->
+                new RecordStore(getStore(host))
+                    .getMessage(HEAD_KEY, HeadRecord.parser())
+                    .getNextSequence())
+        .containsOnly(
+            new RecordStore(getStore(fleet.hosts.get(0)))
+                    .readMessages(RecordType.CONTROL, 0, Long.MAX_VALUE, LogRecord.parser())
+                    .size()
+                + 1L);
     assertThat(countEngineLoads()).isEqualTo(loadCount);
   }
 
