@@ -41,6 +41,48 @@ offered packets a second, and light users lost at most 0.2% at any rate.
 
 The first seconds after a start lose up to a tenth, while the JVM compiles. Fairness on a full *link* is left to the kernel's queueing discipline, and is not measured; nor is TCP.
 
+## The second pass
+
+A relay of two cores, under six generator threads, reproduced the collapse: at 750,000 offered packets a second it forwarded 64,000-89,000, and light users lost 86-93%. `perf` and the collector's log showed why.
+
+| Share of the two cores, at 750,000 offered | Before | With the early discard and the pool |
+| --- | --- | --- |
+| `recvmmsg` | 22-24% | 30% |
+| `sendmsg` | 22-24% | 36% |
+| Java code, mostly cache misses in maps | 27% | 29% |
+| The collector, and zeroing new pages of the heap | 22-23% | Under 2% |
+| A pause; its frequency | 19-55 ms; 8 a second | 4-26 ms; under 1 a second |
+
+| Change | Why | What it gained |
+| --- | --- | --- |
+| Serve all prioritized packets in each turn | I guessed that their backlog caused the pauses. | 68% of loss instead of 90% at 750,000, but 41% instead of 6% at 600,000. Dropped. |
+| Discard before the copy to the heap, and reuse the arrays | Each pause copied the whole queue, and a socket holds only 13 ms. | With the first change, 45-56% at 780,000. |
+| A young generation of at most 96 MB | Pauses of 2-6 ms below the capacity, and no first touch of a gigabyte | With those two, 0.4-0.6% instead of 19-39% at the same rate; single runs |
+| A heavy share stays in the round after its turn, and may queue 8 packets, not 4 | It was removed when empty, and so got a new quantum of single, prioritized sends in each round. | Not measured alone. With the two before it, the peak on four cores rose from 478,000-599,000 to 573,000-741,000. |
+| **A light share regains a packet of its quantum every 10 ms** | See below. | Not measured alone; see the last table. |
+
+**The loss that remained was in the queue, not in the sockets**, which dropped 0.1-0.3% of all datagrams. A tenth of the benchmark's packets belong to 200,000 users of one packet each. These are prioritized, cost about 9 µs each,
+and grow with the offer, so the round gets only the remainder and sometimes stalls. A user with 50 packets a second then exceeded its 8 per round, and lost up to 29% while heavy users still averaged more than its rate.
+Priority is now a matter of rate. The price is that under extreme overload a user above 100 packets a second can get less than one below it.
+
+Each row has three runs, which alternated with those of the other version. Rates are thousands a second.
+
+| Relay | Version | Highest rate forwarded | Offered under overload | Light users' loss |
+| --- | --- | --- | --- | --- |
+| Four cores, 12 generator threads, no steal | Before | 478, 528, 599 | 1,008-1,111 | 0-9.4% |
+| | All but the last change | 573, 741, 605 | 975-1,088 | 0.5-29% |
+| Two cores, 6 threads, beside other load | Before | 283, 255, 268 | 532-578; 602-649 | 0-11.6%; 5-40% |
+| | Final | 322, 285, 281 | 549-591; 598-684 | 0-0.4%; 0-4.2% |
+| Four cores; steal of 0.1, 1.9 and 2.0 cores | Before | 474, 426, 343 | 861-1,026 | 12-92% |
+| The same; steal of 1.7, 2.8 and 3.5 cores | Final | 370, 406, 332 | 879-916 | 15-55% |
+
+So the final version meets 1% at twice the capacity of two cores. **On four cores it is unproven**: its only runs there lost too much to steal, and the sockets dropped millions of datagrams. Repeat those runs first.
+
+A discarded packet still costs about 1 µs, of which `recvmmsg` takes 0.6-0.8. So reads and single packets fill four cores at an estimated 1.4 million offered a second, and beyond that every user loses. The next step would be to discard in the kernel, by
+steering heavy sources to a socket of their own with `SO_ATTACH_REUSEPORT_CBPF`.
+
+With 16 generator threads, and so 1,600 heavy users, on a machine that lost 0.3-1 core to steal, neither the old version nor the one before the last change forwarded more than 468,000, and both lost up to 92% above 860,000. I did not repeat that with the last change.
+
 ## Authorization
 
 | Option | Why not |
