@@ -215,6 +215,51 @@ class AttachmentsTest {
     assertThat(readAll(restarted, reference)).isEqualTo(PHOTO);
   }
 
+  @Test
+  void importOfAnExportHasTheBytesUnderNewReferences() throws IOException {
+    List<byte[]> contents =
+        List.of(createContent(0), createContent(1 << 20), createContent(2_500_000));
+    for (byte[] content : contents) {
+      String reference = founder.getAttachments().addAttachment(new ByteArrayInputStream(content));
+      founder.execute(
+          "INSERT INTO photos VALUES (?, ?), (?, ?)",
+          "a" + content.length,
+          reference,
+          "b" + content.length,
+          reference);
+    }
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    reader.exportDatabase(directory.resolve("export.sqlite"));
+
+    Group copy =
+        devices.openDevice("importer").importGroup("Copy", directory.resolve("export.sqlite"));
+    assertThat(copy.getTableNames()).containsExactly("photos");
+    List<Object> references =
+        TestDevices.queryColumn(copy, "SELECT photo FROM photos GROUP BY photo ORDER BY min(id)");
+    assertThat(references).hasSameSizeAs(contents);
+    for (int index = 0; index < contents.size(); index++) {
+      assertThat(readAll(copy, (String) references.get(index))).isEqualTo(contents.get(index));
+    }
+  }
+
+  @Test
+  void exportFailsWithoutTheBytesUnlessItOmitsThem() throws IOException {
+    addPhoto(founder, PHOTO);
+    Group reader =
+        devices.joinGroup(
+            "reader", founder.createInvitation(InvitationOptions.DEFAULT.withRole(Role.READER)));
+    devices.getDevice("founder").close();
+    Path file = directory.resolve("export.sqlite");
+
+    assertThatThrownBy(() -> reader.exportDatabase(file))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_UNAVAILABLE);
+    assertThat(file).doesNotExist();
+    reader.exportDatabase(file, false);
+    assertThat(file).isNotEmptyFile();
+  }
+
   private List<Path> listFiles() throws IOException {
     try (Stream<Path> files = Files.walk(devices.getDirectory("founder").resolve("attachments"))) {
       return files.filter(Files::isRegularFile).toList();

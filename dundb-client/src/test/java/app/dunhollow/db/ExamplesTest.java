@@ -62,6 +62,17 @@ class ExamplesTest {
     assertThat(readUntil(alice, "To do: Cook, ")).isEqualTo("Sweep");
     sendLine(bob, "find \"coo");
     assertThat(readUntil(bob, "Found: ")).isEqualTo("Cook");
+    Files.writeString(directory.resolve("soup.jpg"), "pixels");
+    sendLine(alice, "photo soup.jpg Cook");
+    assertThat(readUntil(alice, "Attached ")).isEqualTo("soup.jpg");
+    sendLine(alice, "add Wash");
+    readUntil(bob, "To do: Cook, Sweep, Wash");
+    sendLine(bob, "save copy.jpg Cook");
+    assertThat(readUntil(bob, "Saved ")).isEqualTo("6 bytes");
+    assertThat(directory.resolve("copy.jpg")).hasContent("pixels");
+    sendLine(alice, "done Wash");
+    readUntil(alice, "To do: Cook, Sweep, Wash");
+    readUntil(alice, "To do: Cook, Sweep");
     sendLine(bob, "done Cook");
     assertThat(readUntil(alice, "To do: ")).isEqualTo("Sweep");
 

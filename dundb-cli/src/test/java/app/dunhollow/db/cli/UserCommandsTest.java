@@ -90,6 +90,27 @@ class UserCommandsTest {
   }
 
   @Test
+  void attachmentIsAddedAndRead() throws IOException {
+    Path photo = Files.writeString(directory.resolve("photo.jpg"), "pixels");
+    String reference =
+        runOn("founder", "attachment", "add", photo.toString()).requireSuccess().strip();
+    Path copy = directory.resolve("copy.jpg");
+    runOn("founder", "attachment", "get", reference, copy.toString()).requireSuccess();
+
+    assertThat(copy).hasContent("pixels");
+    assertThat(runOn("founder", "attachment", "status", reference).requireSuccess())
+        .contains("local_bytes: 6");
+    assertThat(runOn("founder", "attachment", "prefetch", reference).requireSuccess())
+        .contains("6 bytes");
+    runOn("founder", "attachment", "get", reference, copy.toString())
+        .assertFailure(ExitCode.INVALID_INPUT, "already exists");
+    runOn("founder", "attachment", "status", "../status")
+        .assertFailure(ExitCode.INVALID_INPUT, "REFERENCE");
+    runOn("founder", "attachment", "add", directory.toString())
+        .assertFailure(ExitCode.INVALID_INPUT, "cannot be read");
+  }
+
+  @Test
   void scriptIsOneTransaction() {
     runOn(
             "founder",

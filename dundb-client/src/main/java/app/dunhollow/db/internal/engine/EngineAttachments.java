@@ -140,6 +140,21 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     onStatusChanged.run();
   }
 
+  long countLocalBytes() {
+    GroupAttachments present = attachments;
+    return present == null
+        ? 0
+        : present.getIndex().listEntries().stream()
+            .mapToLong(entry -> AttachmentCache.countLocalBytes(present.getIndex(), entry))
+            .sum();
+  }
+
+  /** Returns whether the files follow the latest erasure. */
+  boolean hasSwept() {
+    GroupAttachments present = attachments;
+    return present == null || present.hasSwept();
+  }
+
   @Nullable ReplicaError findError() {
     GroupAttachments present = attachments;
     return present == null ? null : present.findError();
@@ -150,8 +165,12 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     return present == null || present.isIdle();
   }
 
-  /** Call between appending an own commit that writes references to {@code ids}, and its flush. */
-  void recordCommit(Collection<AttachmentId> ids) {
+  /**
+   * Call before the flush of an own transaction that writes references to {@code ids}.
+   *
+   * @param commitCount how many of its commits the log still lacks
+   */
+  void recordCommit(Collection<AttachmentId> ids, int commitCount) {
     ReplicaState state = engine.getReplica().getState();
     state.getUnsignedCommits().appendEntries();
     long sequence =
@@ -159,7 +178,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
             .mapToLong(EntryId::sequence)
             .max()
             .orElse(0);
-    getActive().recordCommit(ids, state.getSelf(), sequence);
+    getActive().recordCommit(ids, state.getSelf(), sequence + commitCount);
   }
 
   /** Call on the group's executor after each pass of the replica. */

@@ -334,11 +334,16 @@ public final class EngineTransaction implements Transaction, AutoCloseable {
           "The write uses a table or column that the group lacks, and this process was refused a write as a reader before its ensureSchema, which may be a migration; reopen the device and run its migrations first, or use named migrations");
     }
     Set<AttachmentId> attachmentIds = transaction.listAttachments();
+    if (output != null && !attachmentIds.isEmpty()) {
+      // Here a full disk refuses only this transaction.
+      replica.checkWritable();
+      attachments.recordCommit(attachmentIds, output.precedingPayloads().size() + 1);
+    }
     try {
       Supplier<LocalCommit> commit =
           output == null ? () -> new LocalCommit(ByteString.EMPTY, 0) : appendEntries(output);
       if (!attachmentIds.isEmpty()) {
-        attachments.recordCommit(attachmentIds);
+        attachments.recordCommit(attachmentIds, 0);
       }
       if (idempotencyKey != null) {
         database

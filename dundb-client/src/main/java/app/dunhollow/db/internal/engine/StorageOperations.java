@@ -35,11 +35,15 @@ public final class StorageOperations {
     StorageStatus status = awaitStatus();
     Long erasedBeforeMillis = status.erasedBeforeMillis();
     return new GroupStorage(
-        file.toFile().length() + file.resolveSibling(file.getFileName() + "-wal").toFile().length(),
+        file.toFile().length()
+            + file.resolveSibling(file.getFileName() + "-wal").toFile().length()
+            + engine.getAttachments().countLocalBytes(),
         status.hostedBytes(),
         status.quotaBytes(),
         status.retentionSeconds(),
-        erasedBeforeMillis == null ? null : Instant.ofEpochMilli(erasedBeforeMillis));
+        erasedBeforeMillis == null || !engine.getAttachments().hasSwept()
+            ? null
+            : Instant.ofEpochMilli(erasedBeforeMillis));
   }
 
   /** Appends the purge. The most senior admin first deletes the rows that dropped tables retain. */

@@ -257,6 +257,9 @@ public final class AttachmentService implements MeterBinder {
               scheduleUnload(groupId, slot);
             }
           }
+          if (group != null && group.takeUsageChange()) {
+            groups.updateUsage(groupId);
+          }
         });
   }
 }

@@ -73,8 +73,14 @@ final class BucketMover {
               .orElseGet(() -> random.nextLong() | 1);
       // Without this marker, nothing would delete an object whose upload a crash has interrupted.
       String marker = AttachmentEntry.createMarker(AttachmentEntry.UPLOADING, generation);
-      index.updateMarkers(id, each -> each.withMarker(marker));
-      index.syncNames();
+      try {
+        index.updateMarkers(id, each -> each.withMarker(marker));
+        index.syncNames();
+      } catch (StorageException e) {
+        LOG.warn("Cannot move attachment {} into the bucket: {}", id, e.getMessage());
+        next.run();
+        return;
+      }
       uploads.put(id, new ArrayList<>(List.of(next)));
       context.executor().getScheduler().executeInBackground(() -> uploadFile(id, generation));
     }
@@ -106,14 +112,25 @@ final class BucketMover {
     }
     for (long generation : offer.getRetiredGenerationsList()) {
       String marker = AttachmentEntry.createMarker(AttachmentEntry.RETIRED, generation);
-      index.updateMarkers(id, each -> each.withMarker(marker));
+      // The owners would otherwise return the marker of a deleted object to each other forever.
+      if (!index.getEntry(id).hasMarker(marker) && hasObject(id, generation, true)) {
+        index.updateMarkers(id, each -> each.withMarker(marker));
+      }
     }
     return offer.getRetiredGenerationsList();
   }
 
-  /** Deletes an object that a majority of the owners has retired. */
+  /**
+   * Deletes an object that a majority of the owners has retired. The attachment's other objects are
+   * retired here, since the only host that knew one may have lost its disk.
+   */
   void deleteObject(AttachmentId id, long generation) {
     if (!uploads.containsKey(id)) {
+      for (long listed : objects.listGenerations(id)) {
+        index.updateMarkers(
+            id,
+            each -> each.withMarker(AttachmentEntry.createMarker(AttachmentEntry.RETIRED, listed)));
+      }
       objects.deleteObject(id, generation);
       String marker = AttachmentEntry.createMarker(AttachmentEntry.RETIRED, generation);
       index.updateMarkers(id, each -> each.withMarkers(markers -> markers.remove(marker)));
@@ -144,9 +161,10 @@ final class BucketMover {
           && index.getEntry(id).listNumbers(AttachmentEntry.UPLOADING).contains(generation)) {
         useObject(id, generation);
       }
-    } finally {
-      waiters.forEach(Runnable::run);
+    } catch (StorageException e) {
+      LOG.warn("Cannot record the object of attachment {}: {}", id, e.getMessage());
     }
+    waiters.forEach(Runnable::run);
   }
 
   private void useObject(AttachmentId id, long generation) {

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Enumeration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,6 +69,12 @@ final class BucketObjects {
 
   void deleteObject(AttachmentId id, long generation) {
     bucket.deleteObject(createKey(id, generation));
+  }
+
+  List<Long> listGenerations(AttachmentId id) {
+    return bucket.listKeys(prefix + id + ".").stream()
+        .map(key -> Long.parseUnsignedLong(key.substring(key.lastIndexOf('.') + 1), 16))
+        .toList();
   }
 
   void deleteAll() {

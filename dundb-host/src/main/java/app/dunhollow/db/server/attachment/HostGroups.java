@@ -40,6 +40,9 @@ public interface HostGroups {
   /** May block on a read. */
   StoredState readState(GroupId groupId);
 
+  /** The size of the group's attachments has changed. May block. */
+  void updateUsage(GroupId groupId);
+
   HostList getHostList();
 
   /** Returns whether {@code machine} is listed, or is being drained. */

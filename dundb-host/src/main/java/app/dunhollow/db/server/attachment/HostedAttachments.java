@@ -48,6 +48,7 @@ final class HostedAttachments implements ServingPolicy {
   private final Set<AttachmentId> completeIds = new HashSet<>();
   private SweepRule sweepRule = SweepRule.NONE;
   private boolean erased;
+  private long reportedBytes;
 
   /** The group's hosts at the latest check of a device. */
   private List<Endpoint> hosts = List.of();
@@ -72,6 +73,7 @@ final class HostedAttachments implements ServingPolicy {
         bucket == null ? null : new BucketMover(context, bucket, machine.environment().random());
     index.listEntries().forEach(this::detectDamage);
     index.setListener(this::detectDamage);
+    reportedBytes = index.getQuotaBytes();
   }
 
   /** Returns a hash of what the hosts of a group must agree on. It is 0 without attachments. */
@@ -106,6 +108,13 @@ final class HostedAttachments implements ServingPolicy {
 
   AttachmentServer getServer() {
     return server;
+  }
+
+  /** Returns whether the size has changed since the previous call. */
+  boolean takeUsageChange() {
+    long previousBytes = reportedBytes;
+    reportedBytes = index.getQuotaBytes();
+    return reportedBytes != previousBytes;
   }
 
   boolean isIdle() {

@@ -84,6 +84,11 @@ record AttachmentAccess(HostedGroups groups, FleetPolicy policy, HostStorage sto
   }
 
   @Override
+  public void updateUsage(GroupId groupId) {
+    groups.getUsage().findUsage(groupId);
+  }
+
+  @Override
   public HostList getHostList() {
     return policy.getHostList();
   }

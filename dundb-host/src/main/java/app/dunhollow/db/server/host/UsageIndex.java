@@ -90,6 +90,7 @@ final class UsageIndex {
     if (digest == null || usage == null || usage.getDigestHash() != hashDigest(digest)) {
       usage = digest == null ? null : measureGroup(groupId, digest);
     }
+    usage = usage == null ? null : addAttachments(groupId, usage.toBuilder());
     if (usage == null ? stored != null : !usage.equals(stored)) {
       SortedMap<ByteString, ByteString> records = new TreeMap<>(Bytes.ORDER);
       records.put(key, usage == null ? ByteString.EMPTY : usage.toByteString());
@@ -149,14 +150,23 @@ final class UsageIndex {
     GroupUsage previous =
         change.appended() ? null : parseRecord(store.get(createKey(groupId.bytes())));
     long digestHash = hashDigest(change.digest());
-    return GroupUsage.newBuilder()
-        .setDigestHash(digestHash)
-        .setStoredBytes(change.usage().usedBytes())
-        .setAuthorizedQuotaBytes(change.usage().authorizedQuotaBytes())
-        .setLastActivitySeconds(
-            previous != null && previous.getDigestHash() == digestHash
-                ? previous.getLastActivitySeconds()
-                : change.wallMillis() / 1_000)
+    return addAttachments(
+        groupId,
+        GroupUsage.newBuilder()
+            .setDigestHash(digestHash)
+            .setStoredBytes(change.usage().usedBytes())
+            .setAuthorizedQuotaBytes(change.usage().authorizedQuotaBytes())
+            .setLastActivitySeconds(
+                previous != null && previous.getDigestHash() == digestHash
+                    ? previous.getLastActivitySeconds()
+                    : change.wallMillis() / 1_000));
+  }
+
+  private GroupUsage addAttachments(GroupId groupId, GroupUsage.Builder usage) {
+    long byteCount = policy.countAttachmentBytes(groupId);
+    return usage
+        .setStoredBytes(usage.getStoredBytes() - usage.getAttachmentBytes() + byteCount)
+        .setAttachmentBytes(byteCount)
         .build();
   }
 

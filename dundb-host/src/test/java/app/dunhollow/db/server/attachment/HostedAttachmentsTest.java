@@ -196,6 +196,40 @@ class HostedAttachmentsTest {
   }
 
   @Test
+  void purgeErasesTheDeletedAttachmentAndAnOfflineEditRestoresIt() throws Exception {
+    Group founder = fleet.foundGroup();
+    String kept = addPhoto(founder, "kept", PHOTO);
+    String deleted = addPhoto(founder, "deleted", PHOTO);
+    waitUntil(() -> fleet.countHostCopies() == 6);
+    Group member = fleet.joinGroup("member", founder, builder -> builder);
+    readAll(member, deleted);
+    assertThat(founder.getStorage().hostedBytes()).isBetween(1_400_000L, 1_500_000L);
+    assertThat(member.getStorage().localBytes()).isGreaterThan(700_000L);
+    fleet.joinGroup("offline", founder, builder -> builder);
+    readAll(fleet.openDevice("offline", builder -> builder).getGroups().get(0), deleted);
+    fleet.closeDevice("offline");
+
+    founder.execute("DELETE FROM photos WHERE id = 'deleted'");
+    LocalFleet.purgeAndWait(founder);
+    assertThat(fleet.countHostCopies()).isEqualTo(3);
+    assertThat(fleet.listContentFiles("founder")).hasSize(1);
+    waitUntil(() -> fleet.listContentFiles("member").isEmpty());
+    assertThat(founder.getStorage().hostedBytes()).isBetween(700_000L, 800_000L);
+    assertThatThrownBy(() -> readAll(member, deleted))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_ERASED);
+    assertThat(readAll(member, kept)).isEqualTo(PHOTO);
+
+    // The proxy's port is closed.
+    fleet
+        .openDevice("offline", builder -> builder.proxy("socks5://" + fleet.getUnusedAddress()))
+        .getGroups()
+        .get(0)
+        .execute("INSERT INTO photos VALUES ('revived', ?)", deleted);
+    waitUntilReplicated(fleet.openDevice("offline", builder -> builder).getGroups().get(0));
+    assertThat(readAll(member, deleted)).isEqualTo(PHOTO);
+  }
+
+  @Test
   void deletionOfTheGroupErasesEveryCopy() throws Exception {
     Group founder = fleet.foundGroup();
     String reference = addPhoto(founder, "a", PHOTO);

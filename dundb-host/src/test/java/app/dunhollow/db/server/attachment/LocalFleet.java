@@ -17,15 +17,18 @@ import app.dunhollow.db.server.host.HostOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -53,12 +56,9 @@ final class LocalFleet implements AutoCloseable {
     this.bucket = bucket;
     for (int index = 0; index < 4; index++) {
       keys.add(Identity.generate(random));
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        Address address = Address.parse("127.0.0.1:" + socket.getLocalPort());
-        listedHosts.add(
-            new FleetHost(
-                "host-" + index, new Endpoint(keys.get(index).getId(), List.of(address))));
-      }
+      Address address = Address.parse("127.0.0.1:" + findFreePort());
+      listedHosts.add(
+          new FleetHost("host-" + index, new Endpoint(keys.get(index).getId(), List.of(address))));
     }
     hostList = HostList.create(operator, 1, listedHosts.subList(0, 3), List.of());
     IntStream.range(0, 3).forEach(this::startHost);
@@ -88,6 +88,16 @@ final class LocalFleet implements AutoCloseable {
     assertThat(status.replicated()).as("replicated in %s", status).isTrue();
   }
 
+  static void purgeAndWait(Group admin) throws InterruptedException {
+    Instant start = Instant.now();
+    admin.purge();
+    waitUntil(
+        () -> {
+          Instant erasedBefore = admin.getStorage().erasedBefore();
+          return erasedBefore != null && erasedBefore.isAfter(start);
+        });
+  }
+
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
@@ -100,6 +110,11 @@ final class LocalFleet implements AutoCloseable {
 
   void setQuotaBytes(long byteCount) {
     quotaBytes = byteCount;
+  }
+
+  /** Returns the address of host 3, which only a drain starts. */
+  String getUnusedAddress() {
+    return listedHosts.get(3).endpoint().addresses().get(0).getServerUri().getAuthority();
   }
 
   Path getDirectory(String name) {
@@ -178,5 +193,17 @@ final class LocalFleet implements AutoCloseable {
   private static List<java.io.File> listFiles(java.io.File directory) {
     java.io.File[] files = directory.listFiles();
     return files == null ? List.of() : List.of(files);
+  }
+
+  /** Stays below the ephemeral range, where any connection could take a stopped host's port. */
+  private static int findFreePort() throws IOException {
+    while (true) {
+      int port = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (BindException e) {
+        // Another process has it.
+      }
+    }
   }
 }

@@ -1,5 +1,6 @@
 package app.dunhollow.db.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -15,6 +16,7 @@ import com.google.zxing.common.GlobalHistogramBinarizer;
 import com.google.zxing.qrcode.QRCodeReader;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -171,6 +173,24 @@ class InspectorTest extends ApiFixture {
     waitForText("#result", "newer");
     browser.executeAsyncScript("deliver(); setTimeout(arguments[0])");
     assertThat(findVisible("#result").getText()).contains("newer");
+  }
+
+  @Test
+  void attachmentShowsAsAnImageOnlyIfItIsARasterImage() throws IOException {
+    ByteArrayOutputStream png = new ByteArrayOutputStream();
+    ImageIO.write(new BufferedImage(30, 20, BufferedImage.TYPE_INT_RGB), "png", png);
+    String svg = "<svg xmlns='http://www.w3.org/2000/svg' width='9' height='9'/>";
+    group.execute("CREATE TABLE photos (id INTEGER PRIMARY KEY, photo TEXT ATTACHMENT)");
+    group.execute(
+        "INSERT INTO photos VALUES (1, ?), (2, ?)",
+        group.getAttachments().addAttachment(new ByteArrayInputStream(svg.getBytes(UTF_8))),
+        group.getAttachments().addAttachment(new ByteArrayInputStream(png.toByteArray())));
+    browser.get(server.getLocalUrl() + "/#token=" + TOKEN);
+    submitQuery("SELECT * FROM photos ORDER BY id");
+
+    assertThat(findVisible("#result img").getDomProperty("naturalWidth")).isEqualTo("30");
+    waitForText("#result tbody tr", "Save " + svg.length() + " B");
+    assertThat(browser.findElements(By.cssSelector("#result img"))).hasSize(1);
   }
 
   @Test

@@ -76,12 +76,16 @@ public final class AttachmentCache {
     closed = true;
   }
 
-  /** Returns whether the hosts have the content, or this device only a part of it. */
+  /**
+   * Returns whether the hosts have the content, or it is an unfinished download. A member's
+   * unfinished upload stays with its claims, because the sender will count this device as a holder.
+   */
   public static boolean isEvictable(AttachmentEntry entry) {
     return entry.content() != AttachmentEntry.Content.NONE
         && !entry.hasMarker(AttachmentEntry.UNCONFIRMED)
         && !entry.hasMarker(AttachmentEntry.DRAFT)
-        && (!entry.listNumbers(AttachmentEntry.FLEET).isEmpty() || !entry.isComplete());
+        && (!entry.listNumbers(AttachmentEntry.FLEET).isEmpty()
+            || (!entry.isComplete() && entry.listClaims().isEmpty()));
   }
 
   /** Returns about how much of the disk the content of {@code entry} takes. */
@@ -132,6 +136,8 @@ public final class AttachmentCache {
         }
       }
     }
+    // No sweep runs in a group without files, so a power loss must not bring them back.
+    candidates.stream().map(Candidate::index).distinct().forEach(AttachmentIndex::syncNames);
   }
 
   private synchronized List<AttachmentIndex> listIndexes() {

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.proto.AttachmentReceipt;
 import app.dunhollow.db.replication.proto.AttachmentReceipt.Outcome;
 import app.dunhollow.db.replication.quota.HostQuota;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,13 @@ final class AttachmentUploader implements AttachmentSender.Observer {
   /** From this size on, a return to the peer that has a part is worth one more timeout. */
   private static final long MIN_RESUMED_BYTES = 512 * 1024;
 
-  /** The state of one attachment that a target has refused. */
+  /** The state of one attachment that targets have refused, with the latest answer of each. */
   private record Refusal(
-      AttachmentEntry offered, ReplicaError error, int count, long retryMillis) {}
+      AttachmentEntry offered,
+      ReplicaError error,
+      int count,
+      long retryMillis,
+      Map<MachineId, Outcome> outcomes) {}
 
   private final AttachmentContext context;
   private final GroupAttachments group;
@@ -213,7 +218,10 @@ final class AttachmentUploader implements AttachmentSender.Observer {
     offeredIds.remove(id);
     sentBytes.remove(id);
     group.requestUpdate();
-    switch (receipt.getOutcome()) {
+    Refusal previous = refusals.get(id);
+    Map<MachineId, Outcome> outcomes = previous == null ? new HashMap<>() : previous.outcomes();
+    outcomes.put(target, receipt.getOutcome());
+    switch (resolveOutcome(offered, receipt.getOutcome(), outcomes)) {
       case STORED, ERASED -> {
         refusals.remove(id);
         returnedIds.remove(id);
@@ -223,11 +231,15 @@ final class AttachmentUploader implements AttachmentSender.Observer {
       }
       case QUOTA_EXCEEDED ->
           recordRefusal(
-              offered, target, new ReplicaError(HostQuota.EXCEEDED_CODE, receipt.getDetail()));
+              offered,
+              target,
+              outcomes,
+              new ReplicaError(HostQuota.EXCEEDED_CODE, receipt.getDetail()));
       case ABSENT ->
           recordRefusal(
               offered,
               target,
+              outcomes,
               new ReplicaError(
                   ErrorCode.ATTACHMENT_UNAVAILABLE.name(),
                   "A row of this device refers to an attachment that neither it nor its peer has: attachmentId="
@@ -236,12 +248,34 @@ final class AttachmentUploader implements AttachmentSender.Observer {
     }
   }
 
-  private void recordRefusal(AttachmentEntry offered, MachineId target, ReplicaError reason) {
+  /** Without hosts, a copied reference is erased only once no writer has its content. */
+  private Outcome resolveOutcome(
+      AttachmentEntry offered, Outcome latest, Map<MachineId, Outcome> outcomes) {
+    GroupView view = requireNonNull(group.getView());
+    if (view.hasHosts()
+        || offered.isAvailable()
+        || (latest != Outcome.ERASED && latest != Outcome.ABSENT)) {
+      return latest;
+    }
+    boolean erased =
+        outcomes.containsValue(Outcome.ERASED)
+            && view.writers().stream()
+                .map(outcomes::get)
+                .allMatch(outcome -> outcome == Outcome.ERASED || outcome == Outcome.ABSENT);
+    return erased ? Outcome.ERASED : Outcome.ABSENT;
+  }
+
+  private void recordRefusal(
+      AttachmentEntry offered,
+      MachineId target,
+      Map<MachineId, Outcome> outcomes,
+      ReplicaError reason) {
     Refusal previous = refusals.get(offered.id());
     int count = previous == null ? 0 : previous.count() + 1;
     refusals.put(
         offered.id(),
-        new Refusal(offered, reason, count, context.getNowMillis() + computeDelayMillis(count)));
+        new Refusal(
+            offered, reason, count, context.getNowMillis() + computeDelayMillis(count), outcomes));
     streamError = null;
     markFailed(target);
     group.reviewRefusals();

@@ -76,12 +76,12 @@ public final class GroupAttachments {
   private final AtomicBoolean updateQueued = new AtomicBoolean();
   private final AtomicInteger handoverCount = new AtomicInteger();
   private volatile @Nullable GroupView view;
+  private volatile @Nullable GroupView appliedView;
   private volatile boolean closed;
 
   /** Confined to the executor, like the next ones. */
   private final List<Runnable> viewWaiters = new ArrayList<>(0);
 
-  private @Nullable GroupView appliedView;
   private @Nullable MachineId latestSource;
   private boolean reviewQueued;
 
@@ -190,6 +190,15 @@ public final class GroupAttachments {
   public boolean isAlone() {
     GroupView present = view;
     return present != null && !present.hasHosts() && present.devices().isEmpty();
+  }
+
+  /** Returns whether the sweep of the latest view has ended. */
+  public boolean hasSwept() {
+    GroupView present = view;
+    GroupView applied = appliedView;
+    return present == null
+        || (applied != null
+            && applied.sweepRule().getSweep().equals(present.sweepRule().getSweep()));
   }
 
   public AttachmentIndex getIndex() {
@@ -476,12 +485,7 @@ public final class GroupAttachments {
                     .withMarker(requireNonNull(view).createHolderMarker(peer))
                     .withoutMarkers(AttachmentEntry.UNUSED));
       }
-      // One writer's erasure says nothing about the others, unless it covers the claim itself.
-      boolean undecided =
-          local == Outcome.ERASED
-              && requireNonNull(view).writers().size() > 1
-              && !requireNonNull(view).sweepRule().isGarbage(index.getEntry(id));
-      callback.accept(!canHold() ? Outcome.UNCONFIRMED : undecided ? Outcome.ABSENT : local);
+      callback.accept(canHold() ? local : Outcome.UNCONFIRMED);
     }
 
     private boolean canHold() {

@@ -72,6 +72,8 @@ final class OfferServer implements AttachmentChannel.Handler {
       case HASHES -> {
         AttachmentId id = new AttachmentId(message.getHashes().getId());
         Upload upload = getUpload(id);
+        // A sweep has ended this upload. The sender's next offer gets the outcome.
+        checkValid(!context.index().getEntry(id).hasMarker(AttachmentEntry.ERASED), id);
         if (upload.file == null) {
           upload.file = context.index().openFile(id);
         }

@@ -85,7 +85,9 @@ public final class SweepRule {
     }
     for (AttachmentEntry entry : index.listEntries()) {
       if (isGarbage(entry)) {
-        if (!entry.hasMarker(AttachmentEntry.ERASED) || entry.isAvailable()) {
+        if (!entry.hasMarker(AttachmentEntry.ERASED)
+            || entry.isAvailable()
+            || entry.content() != AttachmentEntry.Content.NONE) {
           eraseIfGarbage(index, entry.id());
         }
       } else if (!isListed(entry.id()) && entry.listClaims().isEmpty()) {

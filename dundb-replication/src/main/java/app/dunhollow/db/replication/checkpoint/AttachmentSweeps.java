@@ -29,11 +29,20 @@ final class AttachmentSweeps {
         || new HashSet<>(proposal.getAttachmentsList()).containsAll(fingerprints);
   }
 
-  /** Records the sweep of the erased {@code checkpoint}, which spares what a later one lists. */
+  /**
+   * Records the sweep of the erased {@code checkpoint}. It spares what a later proposal lists,
+   * unless it is a purge's: such a proposal can be concurrent, and lack the deletes before the
+   * purge.
+   */
   static void addSweep(
-      CheckpointState.Builder record, CheckpointNotice checkpoint, Coverage coverage) {
+      CheckpointState.Builder record,
+      CheckpointNotice checkpoint,
+      boolean purging,
+      Coverage coverage) {
     List<CheckpointNotice> proposals = new ArrayList<>(List.of(checkpoint));
-    record.getPendingList().forEach(pending -> proposals.add(pending.getProposal()));
+    if (!purging) {
+      record.getPendingList().forEach(pending -> proposals.add(pending.getProposal()));
+    }
     record.clearAttachmentSweep();
     if (proposals.stream().noneMatch(CheckpointNotice::getOmitsAttachments)) {
       Set<Long> fingerprints = new TreeSet<>();

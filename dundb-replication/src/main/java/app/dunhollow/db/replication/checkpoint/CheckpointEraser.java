@@ -258,7 +258,7 @@ final class CheckpointEraser {
     if (record.getPurging()) {
       finished.setPurgedBeforeMillis(proposal.getBuiltAtMillis());
     }
-    AttachmentSweeps.addSweep(finished, proposal, coverage);
+    AttachmentSweeps.addSweep(finished, proposal, record.getPurging(), coverage);
     checkpoints.saveRecord(finished);
     LOG.debug(
         "A checkpoint has replaced its commits: groupId={}, checkpointBytes={}",

@@ -204,9 +204,12 @@ public final class StorageReports {
   private StorageReport describeOwnStorage() {
     StorageReport.Builder report =
         StorageReport.newBuilder()
-            .setHostedBytes(state.countLogBytes())
+            .setHostedBytes(state.countLogBytes() + quota.countAttachmentBytes())
             .setQuotaBytes(quota.getQuotaBytes());
     CheckpointState record = state.getCheckpoints().getRecord();
+    if (!quota.hasSweptAttachments()) {
+      return report.build();
+    }
     if (record.hasErasedBeforeMillis()
         && !state.getStore().hasChanges()
         && state.getStore().getFilesErasedAtMillis() > record.getErasedAtMillis()) {

@@ -171,6 +171,18 @@ public final class HostQuota {
             > quotaBytes / RESERVE_DIVISOR;
   }
 
+  /** Returns what attachments take of the quota. They limit only further attachments. */
+  public long countAttachmentBytes() {
+    return policy == null ? 0 : policy.countAttachmentBytes(state.getGroupId());
+  }
+
+  /** Returns whether a host has erased the attachments that its latest erasure has released. */
+  public boolean hasSweptAttachments() {
+    return policy == null
+        || policy.hasSweptAttachments(
+            state.getGroupId(), state.getCheckpoints().getRecord().getAttachmentSweep());
+  }
+
   /** Returns 0 on a device. */
   public long getQuotaBytes() {
     return policy == null ? 0 : getQuotaBytes(policy);

@@ -23,6 +23,8 @@ import picocli.CommandLine.Command;
       ReconnectBenchCommand.class,
       RelayBenchCommand.class,
       HealBenchCommand.class,
+      PhotosBenchCommand.class,
+      LargeFileBenchCommand.class,
       GroupBenchCommand.class,
       ClassroomBenchCommand.class,
       IdleBenchCommand.class,

@@ -102,6 +102,12 @@ public final class FaultTestCommand implements Callable<Integer> {
           "Retention period of the groups, after which checkpoints replace their commits; 0 for the default.")
   int retentionSeconds;
 
+  @Option(
+      names = "--attachment-requests-per-second",
+      description =
+          "Mean rate of additions, copies, deletions and reads of attachments; 0 for none.")
+  int attachmentRequestsPerSecond;
+
   @Mixin LinkOptions linkOptions = new LinkOptions(50, 900);
 
   @Mixin TestbedOptions options = new TestbedOptions();
@@ -119,6 +125,7 @@ public final class FaultTestCommand implements Callable<Integer> {
     requireAtLeast("--writes-per-second", writesPerSecond, 1);
     requireAtLeast("--upgrade-round", upgradeRound, 0);
     requireAtLeast("--retention-s", retentionSeconds, 0);
+    requireAtLeast("--attachment-requests-per-second", attachmentRequestsPerSecond, 0);
     if (upgradeRound != ReleaseSchedule.NO_UPGRADE && !options.getBuilds().isMixed()) {
       throw new IllegalArgumentException(
           "--upgrade-round needs --build-hosts, --build-relays or --build-device-percent");
@@ -137,14 +144,18 @@ public final class FaultTestCommand implements Callable<Integer> {
   private int runTest(Path outputDirectory) throws IOException {
     LOGGER.info("Seed {}", options.getSeed());
     Path historyFile = outputDirectory.resolve("history.jsonl.zst");
+    boolean keepsAttachments;
     try (Testbed testbed = new Testbed(options, linkOptions.createNetwork(options.getSeed()));
         HistoryFile history = new HistoryFile(historyFile)) {
-      runRounds(testbed, history, outputDirectory.resolve("stop"));
+      keepsAttachments = runRounds(testbed, history, outputDirectory.resolve("stop"));
     }
-    return HistoryReport.checkHistory(historyFile).publishTo(outputDirectory);
+    return Math.max(
+        HistoryReport.checkHistory(historyFile).publishTo(outputDirectory),
+        keepsAttachments ? 0 : 1);
   }
 
-  private void runRounds(Testbed testbed, HistoryFile history, Path stopFile) {
+  /** Returns false if a promise about attachments was broken. The history has all others. */
+  private boolean runRounds(Testbed testbed, HistoryFile history, Path stopFile) {
     Random random = new Random(options.getSeed());
     List<EmulatedDevice> devices = startMachines(testbed);
     Recorder recorder = new Recorder(history);
@@ -162,6 +173,8 @@ public final class FaultTestCommand implements Callable<Integer> {
     workload.setRetentionSeconds(retentionSeconds);
     workload.foundIdleGroups(idleGroupCount);
     workload.foundRarelyUsedGroups(rarelyUsedGroupCount);
+    AttachmentWorkload attachments =
+        new AttachmentWorkload(workload, options.getSeed(), retentionSeconds > 0);
     boolean lastRound = false;
     for (int round = 0; !lastRound; round++) {
       if (rarelyUsedGroupCount > DormantRecords.OPEN_GROUP_COUNT) {
@@ -169,6 +182,9 @@ public final class FaultTestCommand implements Callable<Integer> {
         runDormantPhase(workload, injector, observer);
       }
       workload.startRound(round, writesPerSecond);
+      if (attachmentRequestsPerSecond > 0) {
+        workload.startGenerator(attachmentRequestsPerSecond, attachments::sendRequest);
+      }
       injector.injectFaults(round, Duration.ofSeconds(roundSeconds));
       workload.stopRound();
       lastRound =
@@ -179,6 +195,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       DormantRecords.logCount("HEAL", devices);
       LOGGER.info("Round {} healed at {} ms", round, recorder.getTimeMicros() / 1_000);
       observer.observeHeal(lastRound ? workload.getAllGroups() : workload.getUsedGroups());
+      attachments.checkAfterHeal();
       logEmulatorLoad(testbed);
     }
     if (retentionSeconds > 0) {
@@ -188,6 +205,7 @@ public final class FaultTestCommand implements Callable<Integer> {
           groups.size(),
           groups.stream().filter(recorder::hasErasedCommits).count());
     }
+    return attachmentRequestsPerSecond == 0 || attachments.reportResult();
   }
 
   /**

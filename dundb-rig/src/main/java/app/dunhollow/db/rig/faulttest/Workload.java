@@ -234,7 +234,7 @@ final class Workload {
   /**
    * Starts {@code request} at the times of a Poisson process, whether or not earlier ones ended.
    */
-  private void startGenerator(double ratePerSecond, Runnable request) {
+  void startGenerator(double ratePerSecond, Runnable request) {
     generators.add(
         Tasks.runAsync(
             () -> {

@@ -98,7 +98,8 @@ final class DeviceDatabase {
     for (CatalogTable table : database.getCatalog().getVisibleTables()) {
       if (table.getName().equals(Schema.WRITES)) {
         readRows("SELECT id FROM writes").keySet().forEach(number -> writes.set(number.intValue()));
-      } else if (!table.getName().startsWith(NamedMigrationCheck.TABLE_PREFIX)) {
+      } else if (!table.getName().startsWith(NamedMigrationCheck.TABLE_PREFIX)
+          && !table.getName().equals(PhotoWorkload.TABLE)) {
         tables.put(table.getName(), readRows("SELECT * FROM " + Names.quote(table.getName())));
       }
     }

@@ -72,6 +72,7 @@ final class DeviceReplica extends SimulatedReplica {
             device.release::wrapTables,
             this::observeStatus);
     observedCommitCount = -1;
+    world.attachments.attachEngine(device, database.getEngine());
     database.getEngine().resumeGroup();
     observe();
   }

@@ -97,6 +97,8 @@ public enum Feature {
   COMPACTION(50),
   /** With {@link #COMPACTION}, the key of an item includes a text, so its tombstone gets hashed. */
   TEXT_KEYS(40),
+  /** At the end, devices add, revive, read and purge attachments, while disks are lost. */
+  ATTACHMENTS(20),
   /** At the end, an admin deletes the group under faults. */
   DELETION(10);
 

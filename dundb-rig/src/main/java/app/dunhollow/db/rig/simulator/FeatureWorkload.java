@@ -89,6 +89,9 @@ final class FeatureWorkload {
     world
         .findChoices(Feature.ACCOUNTS)
         .ifPresent(choices -> new AccountCheck(world, choices, credential).runScenario());
+    world
+        .findChoices(Feature.ATTACHMENTS)
+        .ifPresent(choices -> new AttachmentCheck(world, choices, fleet).runScenario());
   }
 
   private void deleteGroup(Choices choices) {

@@ -85,6 +85,19 @@ public enum Invariant {
   ERASURE_LOSES_NOTHING,
   /** After a purge, no connected machine stores a commit from before it. */
   PURGE_ERASES,
+  /** Every read of an attachment returns the bytes that were added. */
+  ATTACHMENT_IS_INTACT,
+  /**
+   * When a row becomes replicated, a majority of the hosts or another writer has synced its
+   * attachment.
+   */
+  REPLICATED_COVERS_ATTACHMENTS,
+  /** After a heal, every row becomes replicated, and every owner gets its attachment. */
+  ATTACHMENTS_REPLICATE,
+  /** A new member reads the attachment of every replicated row. */
+  NO_LOST_ATTACHMENT,
+  /** After a delete and a purge, no device, host or bucket stores the attachment. */
+  PURGE_ERASES_ATTACHMENTS,
 
   /** In the end, a group has the latest feature level, or its writers name an outdated machine. */
   LEVEL_RISES,

@@ -138,12 +138,14 @@ final class SimulatedDevice extends SimulatedMachine {
     machine
         .network()
         .acceptStreams(
-            new ReplicaRouter(
-                groupId ->
-                    streamOwner
-                        .findReplica(world.getGroup(groupId))
-                        .map(DeviceReplica::getReplica)
-                        .orElse(null)));
+            world.attachments.startDevice(
+                this,
+                new ReplicaRouter(
+                    groupId ->
+                        streamOwner
+                            .findReplica(world.getGroup(groupId))
+                            .map(DeviceReplica::getReplica)
+                            .orElse(null))));
     replicas.values().forEach(replica -> replica.openDatabase(started));
   }
 

@@ -80,6 +80,7 @@ final class SimulatedHost extends SimulatedMachine {
             new SimulatedHostStorage(this),
             overload.getSignals(),
             list -> storedList = list);
+    world.attachments.startHost(this, service, machine);
     service.setHeadObserver(new HeadCheck(this, machine));
     getNetwork().setHandshakeAdmission(overload.wrapAdmission(service.getHandshakeAdmission()));
   }

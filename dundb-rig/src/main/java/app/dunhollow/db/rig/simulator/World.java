@@ -32,6 +32,7 @@ final class World {
   final MixedReleases releases;
   final PacketFaults packetFaults = new PacketFaults(this);
   final CatchUpInterruptions interruptions = new CatchUpInterruptions(this);
+  final AttachmentDisks attachments = new AttachmentDisks();
   final Path directory;
   final List<SimulatedHost> hosts = new ArrayList<>();
   final List<SimulatedDevice> devices = new ArrayList<>();
