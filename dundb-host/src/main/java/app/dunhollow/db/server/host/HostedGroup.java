@@ -73,7 +73,7 @@ final class HostedGroup implements ReplicaListener {
   private final HeadReplica head;
 
   /** Null unless the engine owns the group. */
-  private @Nullable Map<PeerStream, GroupStream> engineStreams;
+  private volatile @Nullable Map<PeerStream, GroupStream> engineStreams;
 
   /** False for a group id that only a stranger has named. */
   private boolean stored;
@@ -219,6 +219,11 @@ final class HostedGroup implements ReplicaListener {
                   callback.accept(readEngine.apply(replica));
                   replica.requestPass();
                 }));
+  }
+
+  /** Any thread. */
+  boolean runsEngine() {
+    return engineStreams != null;
   }
 
   /** Acts on a change of the host's policy. Any thread. */

@@ -217,6 +217,11 @@ public final class HostedGroups implements PeerNetwork.StreamAcceptor {
     return Collections.unmodifiableSet(groups.keySet());
   }
 
+  boolean runsEngine(GroupId groupId) {
+    HostedGroup group = groups.get(groupId);
+    return group != null && group.runsEngine();
+  }
+
   /** Makes a loaded group act on a change of the policy. Any other does so when it loads. */
   void refreshPolicy(GroupId groupId) {
     HostedGroup group = groups.get(groupId);

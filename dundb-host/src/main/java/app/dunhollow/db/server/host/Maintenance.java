@@ -87,8 +87,7 @@ final class Maintenance implements FleetPeers.Listener, HostedGroups.Listener {
 
   @Override
   public void onPeerLost() {
-    // At once, because joins can be waiting for that peer.
-    context.groups().getLoadedGroupIds().forEach(context.groups()::refreshPolicy);
+    refresher.refreshAfterLoss();
     // Its last appends may have reached only one of the other owners.
     publisher.requestScan(context.peers().listReachablePeers());
   }

@@ -131,6 +131,24 @@ class DialStormTest {
     assertThat(readCost().streams).isEqualTo(streamCount);
   }
 
+  @Test
+  void hostThatKeepsItsMajorityTellsItsDevicesOfALossGradually() {
+    connectDevices(1_500);
+    VirtualFleet.VirtualHost survivor = fleet.hosts.get(1);
+    devices = devices.stream().filter(device -> fleet.listOwners(device.groupId).get(0).equals(survivor)).toList();
+    VirtualFleet.VirtualHost lost = fleet.hosts.get(0);
+    ToLongFunction<VirtualDevice> hasDialedLostHost =
+        device -> Math.min(1, fleet.network.getLink(device.transport, lost.transport).getPacketCount());
+
+    fleet.network.isolateMachine(lost.transport);
+    fleet.waitUntil(() -> averageOverDevices(hasDialedLostHost) > 0);
+    fleet.scheduler.advanceTime(100);
+
+    assertThat(averageOverDevices(hasDialedLostHost)).isLessThan(0.5);
+    fleet.scheduler.advanceTime(3_000);
+    assertThat(averageOverDevices(hasDialedLostHost)).isOne();
+  }
+
   private void connectDevices(int count) {
     fleet.hosts.forEach(host -> host.sessions.followPeerModes());
     devices = fleet.foundOfflineGroups(count);
