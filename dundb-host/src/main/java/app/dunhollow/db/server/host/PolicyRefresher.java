@@ -1,10 +1,10 @@
 package app.dunhollow.db.server.host;
 
-import app.dunhollow.db.core.id.MachineId;
-import java.util.List;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.core.id.MachineId;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -45,7 +45,9 @@ final class PolicyRefresher {
     boolean running = !pendingGroupIds.isEmpty();
     int refreshedCount = 0;
     for (GroupId groupId : context.groups().getLoadedGroupIds()) {
-      if (refreshedCount++ < MAX_BURST_GROUP_COUNT || context.groups().runsEngine(groupId) || !hasMajority(groupId)) {
+      if (refreshedCount++ < MAX_BURST_GROUP_COUNT
+          || context.groups().runsEngine(groupId)
+          || !hasMajority(groupId)) {
         context.groups().refreshPolicy(groupId);
       } else {
         pendingGroupIds.add(groupId);

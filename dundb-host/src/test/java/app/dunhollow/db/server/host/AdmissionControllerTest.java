@@ -93,6 +93,21 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void reconnectsYieldToCommitsThatAreLate() {
+    offerLoad(2_000, 0, 10);
+    for (int index = 0; index < 20_000; index++) {
+      controller.queueWork(WorkClass.ESTABLISHED, () -> 3, () -> backlogCost += 3);
+    }
+    offerLoad(500, 0, 10);
+    resetCounts();
+
+    offerLoad(4_000, 0, 10);
+
+    assertThat((long) admittedCounts[DialPurpose.DIAL_PURPOSE_RECONNECT_VALUE] * RECONNECT_COST)
+        .isBetween(servedCost / 100, servedCost * 3 / 100);
+  }
+
+  @Test
   void unsentBytesLimitAdmissionToTheGuaranteedRate() {
     unsentBytes = 2 * AdmissionController.TARGET_UNSENT_BYTES;
 

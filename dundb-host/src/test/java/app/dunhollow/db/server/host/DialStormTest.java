@@ -135,10 +135,14 @@ class DialStormTest {
   void hostThatKeepsItsMajorityTellsItsDevicesOfALossGradually() {
     connectDevices(1_500);
     VirtualFleet.VirtualHost survivor = fleet.hosts.get(1);
-    devices = devices.stream().filter(device -> fleet.listOwners(device.groupId).get(0).equals(survivor)).toList();
+    devices =
+        devices.stream()
+            .filter(device -> fleet.listOwners(device.groupId).get(0).equals(survivor))
+            .toList();
     VirtualFleet.VirtualHost lost = fleet.hosts.get(0);
     ToLongFunction<VirtualDevice> hasDialedLostHost =
-        device -> Math.min(1, fleet.network.getLink(device.transport, lost.transport).getPacketCount());
+        device ->
+            Math.min(1, fleet.network.getLink(device.transport, lost.transport).getPacketCount());
 
     fleet.network.isolateMachine(lost.transport);
     fleet.waitUntil(() -> averageOverDevices(hasDialedLostHost) > 0);

@@ -43,6 +43,11 @@ final class Liveness {
   /** A host counts as busy for this long after it has said so, and after a suspicion. */
   private static final long BUSY_MICROS = 5_000_000;
 
+  /**
+   * A busy host drops packets. While its own still arrive, neither end suspects the other sooner.
+   */
+  private static final long MAX_BUSY_OVERDUE_MICROS = 6_000_000;
+
   private static final int RETRY_COUNT = 3;
   private static final long PROBE_INTERVAL_MICROS = 1_000_000;
 
@@ -65,6 +70,7 @@ final class Liveness {
   private long lastRequestMicros;
   private List<NetworkPath> activePaths = List.of();
   private long busyEndMicros = Long.MIN_VALUE;
+  private long busyPacketMicros = Long.MIN_VALUE;
   private boolean busy;
   private int retryCount;
   private boolean extended;
@@ -110,6 +116,9 @@ final class Liveness {
     lastPacketMicros = nowMicros;
     if (packet.getBusy() || state == State.SUSPECTED) {
       busyEndMicros = nowMicros + BUSY_MICROS;
+    }
+    if (packet.getBusy()) {
+      busyPacketMicros = nowMicros;
     }
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (newest) {
@@ -214,6 +223,16 @@ final class Liveness {
                 overdueSinceMicros,
                 Math.min(lastHeardMicros, overdueSinceMicros + SESSION_TIMEOUT_MICROS))
             + waitMicros;
+    if (busy) {
+      long heardUntilMicros =
+          initiator
+              ? busyPacketMicros + PING_INTERVAL_MICROS + PING_TOLERANCE_MICROS
+              : Long.MAX_VALUE;
+      suspicionMicros =
+          Math.max(
+              suspicionMicros,
+              Math.min(heardUntilMicros, overdueSinceMicros + MAX_BUSY_OVERDUE_MICROS));
+    }
     long expiryMicros = overdueSinceMicros + waitMicros + SESSION_TIMEOUT_MICROS;
     if (nowMicros < suspicionMicros && state != State.SUSPECTED) {
       setState(State.OVERDUE, suspicionMicros);

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,32 @@ class EventLoopTest {
         });
 
     assertThat(takeEvents(4)).containsExactly("task 1", "background 1", "task 2", "background 2");
+  }
+
+  @Test
+  void backgroundTasksGetAShareOfLongTurns() throws Exception {
+    AtomicInteger turnCount = new AtomicInteger();
+    loop.execute(
+        () -> {
+          for (int index = 0; index < 99; index++) {
+            loop.executeInBackground(() -> {});
+          }
+          loop.executeInBackground(
+              () -> events.add(turnCount.getAndSet(100) < 50 ? "shared" : "starved"));
+          loop.schedule(
+              0,
+              new Runnable() {
+                @Override
+                public void run() {
+                  if (turnCount.incrementAndGet() < 100) {
+                    loop.schedule(0, this);
+                    LockSupport.parkNanos(5_000_000);
+                  }
+                }
+              });
+        });
+
+    assertThat(takeEvents(1)).containsExactly("shared");
   }
 
   @Test

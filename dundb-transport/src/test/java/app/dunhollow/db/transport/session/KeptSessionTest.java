@@ -1,0 +1,150 @@
+package app.dunhollow.db.transport.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.core.net.DialPriority;
+import app.dunhollow.db.transport.packet.Protocol;
+import app.dunhollow.db.transport.virtual.Impairments;
+import app.dunhollow.db.transport.wire.DialPurpose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A device's session with a host, through an outage or an overload. */
+class KeptSessionTest extends SlowLinkFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 900})
+  void onlyASessionOnAShortPathIsResumable(int delayMillis) {
+    RecordedStream opened = connectToHost(delayMillis);
+
+    assertThat(opened.stream.isResumable()).isEqualTo(delayMillis == 25);
+    assertThat(getAccepted().stream.isResumable()).isEqualTo(delayMillis == 25);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DATAGRAM, 0", "DATAGRAM, 0.2", "STREAM, 0"})
+  void suspicionEndsOnlyAfterTheBacklog(Protocol protocol, double lossRate) {
+    selectProtocol(protocol);
+    RecordedStream opened = connectToHost(25);
+    for (int index = 0; index < 20; index++) {
+      virtualNetwork.cutLinks(client.transport, server.transport);
+      long expectedBytes = opened.receivedBytes + 100 + 4_000L * index;
+      getAccepted().stream.sendMessage(generateBytes(100));
+      scheduler.advanceTime(15_000);
+      getAccepted().stream.sendMessage(generateBytes(4_000 * index));
+      assertThat(opened.suspected).isTrue();
+      getLink(server, client).setImpairments(new Impairments(lossRate, 1, 0, 0));
+
+      virtualNetwork.healAllLinks();
+      waitUntil(() -> !opened.suspected, 10_000);
+
+      assertThat(opened.receivedBytes).isEqualTo(expectedBytes);
+      scheduler.advanceTime(10_000);
+    }
+    assertThat(server.accepted).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void restartedHostEndsTheSessionAtItsFirstTurn(Protocol protocol) {
+    selectProtocol(protocol);
+    RecordedStream opened = connectToHost(25);
+    server.transport.powerOff();
+    scheduler.advanceTime(15_000);
+
+    server.start();
+
+    waitUntil(opened::isClosed, 1_100);
+  }
+
+  @Test
+  void sessionMovesToTcpIfUdpStopsWorking() {
+    RecordedStream opened = connectToHost(25);
+
+    virtualNetwork.blockDatagrams();
+    waitUntil(() -> opened.suspected, 4_100);
+
+    waitUntil(() -> !opened.suspected, 1_500);
+  }
+
+  @Test
+  void reconnectWithAnAnswerTakesFourPackets() {
+    connectToHost(25).stream.close();
+    scheduler.advanceTime(60_000);
+    serve(REPLY);
+    long packetCount = countPackets();
+
+    RecordedStream opened =
+        client.open(server.transport.getEndpoint(), DialPriority.HIGH, () -> REPLY);
+    scheduler.advanceTime(1_900);
+
+    assertThat(opened.isAnswered()).isTrue();
+    assertThat(opened.stream.isResumable()).isTrue();
+    assertThat(countPackets() - packetCount).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateAnswersOfABusyHostCauseNoRepetition(boolean busy) {
+    RecordedStream opened = connectToHost(25);
+    setBusy(busy);
+    long packetCount = getLink(client, server).getPacketCount();
+
+    getLink(client, server).setDelayMillis(500);
+    opened.stream.sendMessage(REPLY);
+    scheduler.advanceTime(1_000);
+
+    assertThat(getLink(client, server).getPacketCount() - packetCount == 1).isEqualTo(busy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyHostThatDropsPacketsForSecondsIsNotSuspected(boolean busy) {
+    RecordedStream opened = connectToHost(25);
+    setBusy(busy);
+
+    getLink(client, server).cut();
+    opened.stream.sendMessage(REPLY);
+
+    assertThat(scheduler.runUntil(() -> opened.suspected, 5_000)).isEqualTo(!busy);
+    waitUntil(() -> opened.suspected, 2_000);
+  }
+
+  @Test
+  void busyHostThatFallsSilentIsSuspectedAsUsual() {
+    RecordedStream opened = connectToHost(25);
+    setBusy(true);
+
+    virtualNetwork.cutLinks(client.transport, server.transport);
+
+    waitUntil(() -> opened.suspected, 4_100);
+  }
+
+  private RecordedStream connectToHost(int delayMillis) {
+    virtualNetwork.setDefaultDelayMillis(delayMillis);
+    server.network.followPeerModes();
+    client.network.declareHost(server.identity.getId());
+    RecordedStream opened = connectClient();
+    scheduler.advanceTime(40_000);
+    return opened;
+  }
+
+  private void setBusy(boolean busy) {
+    server.network.setHandshakeAdmission(
+        new HandshakeAdmission() {
+          @Override
+          public boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser) {
+            start.run();
+            return true;
+          }
+
+          @Override
+          public boolean isBusy() {
+            return busy;
+          }
+        });
+    scheduler.advanceTime(2_500);
+  }
+}
