@@ -80,6 +80,11 @@ rebuild for another column thus brought the former one back, or made both ids al
 
 An id from the statement's text was rejected, because a corrected statement would derive new keys, and so duplicate each row that an app has edited.
 
+## Several results of one statement
+
+Adding a rebuild of two columns to the property test failed 2 of 150 seeds: an older version's increment of one column recomputed the other, over a newer version's edit. All inputs of a statement had counted for each of its results.
+Now a result's inputs are the columns that its own assignment and the statement's other clauses name. 300 seeds pass.
+
 ## OR IGNORE
 
 A CHECK is a function of one result, so the rule keeps it. A UNIQUE value of another row is not. Refusing would have excluded the common `INSERT OR IGNORE` of default rows into a table that has rows.

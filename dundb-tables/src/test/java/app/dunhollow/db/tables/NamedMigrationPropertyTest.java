@@ -13,11 +13,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Devices write, upgrade and sync in a random order, by commits and snapshots and under wrong
@@ -30,6 +28,9 @@ class NamedMigrationPropertyTest {
   private static final int STEP_COUNT = 120;
   private static final String TASKS =
       "CREATE TABLE tasks (id TEXT PRIMARY KEY, tag TEXT, minutes INTEGER DEFAULT 1, width INTEGER, height INTEGER, points INTEGER COUNTER DEFAULT 0)";
+
+  /** Stands for a rebuild of the table as the earlier steps have left it. */
+  private static final String REBUILD = "rebuild";
 
   /** Each has a write of the version that it starts. */
   private static final List<List<String>> STEPS =
@@ -57,7 +58,14 @@ class NamedMigrationPropertyTest {
               "DELETE FROM words WHERE task_id = '%1$s' AND word LIKE '%%x'"),
           List.of(
               "CREATE TABLE totals (id TEXT PRIMARY KEY, seconds INTEGER); INSERT INTO totals SELECT id, minutes * 2 FROM tasks; UPDATE totals SET seconds = seconds + 1",
-              "UPDATE totals SET seconds = %2$d WHERE id = '%1$s'"));
+              "UPDATE totals SET seconds = %2$d WHERE id = '%1$s'"),
+          List.of(
+              "ALTER TABLE tasks RENAME minutes TO former; ALTER TABLE tasks ADD minutes INTEGER DEFAULT 1; UPDATE tasks SET minutes = former * 3; ALTER TABLE tasks DROP former",
+              "UPDATE tasks SET minutes = %2$d WHERE id = '%1$s'"),
+          List.of(
+              "CREATE TABLE marks (id TEXT PRIMARY KEY, tag TEXT CHECK (tag > 't2'), code UNIQUE); INSERT OR IGNORE INTO marks SELECT id, tag, id FROM tasks",
+              "DELETE FROM marks WHERE id = '%1$s'"),
+          List.of(REBUILD, "UPDATE tasks SET points = points - %2$d WHERE id = '%1$s'"));
 
   private final List<String> migrations = new ArrayList<>();
   private final List<List<String>> writeFormats = new ArrayList<>();
@@ -73,13 +81,6 @@ class NamedMigrationPropertyTest {
       throws SQLException {
     variesStatements = true;
     rowsEqualOneRunOnSqlite(seed, directory);
-  }
-
-  @Test
-  @ExpectedToFail("The effective run's result looks like a late input to the next conversion")
-  void otherStatementRepeatsNoLaterConversionWithAnEditedInput(@TempDir Path directory)
-      throws SQLException {
-    runsWithOtherStatementsOfEqualEffectCoincide(228, directory);
   }
 
   @ParameterizedTest
@@ -139,7 +140,7 @@ class NamedMigrationPropertyTest {
       List<String> statements = new ArrayList<>();
       for (int stepCount = 1 + random.nextInt(2); stepCount > 0; stepCount--) {
         List<String> step = steps.remove(0);
-        statements.add(step.get(0));
+        statements.add(step.get(0).equals(REBUILD) ? createRebuild(statements) : step.get(0));
         if (step.get(1).isEmpty()) {
           areaVersion = version;
         } else {
@@ -149,6 +150,25 @@ class NamedMigrationPropertyTest {
       migrations.add(String.join("; ", statements));
       writeFormats.add(List.copyOf(formats));
       writesByVersion.add(new ArrayList<>());
+    }
+  }
+
+  private String createRebuild(List<String> earlierStatements) {
+    List<String> script = new ArrayList<>(List.of(TASKS));
+    script.addAll(migrations);
+    script.addAll(earlierStatements);
+    try (Connection sqlite = DriverManager.getConnection("jdbc:sqlite::memory:");
+        Statement statement = sqlite.createStatement()) {
+      statement.executeUpdate(String.join(";", script));
+      ResultSet table =
+          statement.executeQuery(
+              "SELECT sql, (SELECT group_concat(name) FROM pragma_table_info('tasks')) FROM sqlite_master WHERE name = 'tasks'");
+      return "%s; INSERT INTO copy SELECT %s FROM tasks; DROP TABLE tasks; ALTER TABLE copy RENAME TO tasks"
+          .formatted(
+              table.getString(1).replaceFirst("tasks", "copy"),
+              table.getString(2).replace("minutes", "minutes + 2").replace("points", "points * 2"));
+    } catch (SQLException e) {
+      throw new AssertionError(e);
     }
   }
 

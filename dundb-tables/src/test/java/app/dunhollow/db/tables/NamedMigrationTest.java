@@ -277,6 +277,26 @@ class NamedMigrationTest extends TwoDeviceFixture {
     assertThat(listConflicts(first)).containsExactly("OVERWRITTEN [cat]");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "label = 'mine' | [[mine, 180]]",
+        "tag = 'other' | [[PETS, 180]]",
+      })
+  void lateInputOfOneResultLeavesAnotherAlone(String assignment, String expectedRows) {
+    first.migrate(
+        "2",
+        "ALTER TABLE tasks ADD label; ALTER TABLE tasks ADD seconds; UPDATE tasks SET label = upper(tag), (seconds) = (minutes * 60)");
+    first.execute("UPDATE tasks SET " + assignment);
+    clock.wallMillis += 60_000;
+    second.execute("UPDATE tasks SET minutes = 3");
+
+    assertMigratedRows("SELECT label, seconds FROM tasks", expectedRows);
+    assertThat(listConflicts(first)).isEmpty();
+  }
+
   @Test
   void resetCancelsOnlyTheConvertedIncrementsThatItSaw() {
     first.migrate("2", SCALE_POINTS);

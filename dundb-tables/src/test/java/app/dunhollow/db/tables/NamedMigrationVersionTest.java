@@ -111,6 +111,21 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertThat(first.query(sql)).isIn(resultsOfOneRun).isEqualTo(second.query(sql));
   }
 
+  @Test
+  @ExpectedToFail("The effective run's result looks like a late input to the next conversion")
+  void otherStatementRepeatsNoLaterConversionWithAnEditedInput() {
+    executeSynced("ALTER TABLE tasks ADD is_long DEFAULT 1");
+    // The run of the lower id is the effective one.
+    TestDevice editor = first.id.compareTo(second.id) < 0 ? first : second;
+    TestDevice other = editor == first ? second : first;
+    other.migrate("units", TO_SECONDS.replace("duration * 60", "60 * duration"));
+    editor.migrate("units", TO_SECONDS);
+    editor.migrate("margin", "UPDATE tasks SET duration = duration + 1 WHERE is_long");
+    editor.execute("UPDATE tasks SET is_long = 0");
+
+    assertFirstRows("SELECT duration FROM tasks", "[[61]]");
+  }
+
   /** Three app versions increment and reset one counter, which two migrations convert. */
   @ParameterizedTest
   @MethodSource(Seeds.SOURCE)

@@ -326,6 +326,7 @@ public final class MigrationBacklog {
               Version basis = inputs.getBasis();
               if (ownAuthors.test(basis.author())
                   && edit.version().isAfter(basis)
+                  && basis.equals(inputs.selectOutput(outputId).getBasis())
                   && (inputs.isPending()
                       || isUnseenRun(
                           result,

@@ -18,6 +18,7 @@ import app.dunhollow.db.tables.schema.RowRule;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class RuleInputs {
 
   private final RowRule rule;
+  private final String markColumnId;
+  private final CatalogTable table;
   private final RowState state;
   private final @Nullable Cell mark;
   private final Set<Version> writesWithoutRule = new HashSet<>(0);
@@ -49,18 +52,29 @@ public final class RuleInputs {
 
   /** {@code table} is the group's definition of the source, and {@code state} a visible row. */
   public RuleInputs(RowRule rule, String markColumnId, CatalogTable table, RowState state) {
+    this(rule, markColumnId, table, state, rule.inputIds().values());
+  }
+
+  private RuleInputs(
+      RowRule rule,
+      String markColumnId,
+      CatalogTable table,
+      RowState state,
+      Collection<String> inputIds) {
     this.rule = rule;
+    this.markColumnId = markColumnId;
+    this.table = table;
     this.state = state;
     mark = findMark(state, markColumnId);
     hash = rule.sql().hashCode();
     findWritesOfReplacedColumns();
-    findInsertWithoutOutput(table);
+    findInsertWithoutOutput();
     RetainedRow restored = isEarlier(state.base().version()) ? null : RetainedRow.find(state);
     insertVersion = restored == null ? state.base().version() : restored.baseVersion();
     if (hasEarlierInsert()) {
       addVersion(insertVersion);
     }
-    for (String storedId : rule.inputIds().values()) {
+    for (String storedId : inputIds) {
       Cell cell = state.findVisibleCell(storedId);
       // Only an app that does not know the migration can write a column that the group has dropped.
       Cell sum = Increments.findSum(state, storedId);
@@ -76,6 +90,15 @@ public final class RuleInputs {
         addSum(sum, isDropped);
       }
     }
+  }
+
+  /**
+   * Returns only the inputs of the output {@code storedId} of an UPDATE. They have no valid salt.
+   */
+  public RuleInputs selectOutput(String storedId) {
+    return rule.outputIds().size() == 1
+        ? this
+        : new RuleInputs(rule, markColumnId, table, state, rule.listInputsOf(storedId));
   }
 
   /** Returns the mark of a visible row, or null. */
@@ -188,7 +211,7 @@ public final class RuleInputs {
   }
 
   /** An insert has every column of its device's table, so one without an output lacked the rule. */
-  private void findInsertWithoutOutput(CatalogTable table) {
+  private void findInsertWithoutOutput() {
     Base base = state.base();
     if (rule.kind() == ParsedStatement.Kind.UPDATE
         && !isEarlier(base.version())

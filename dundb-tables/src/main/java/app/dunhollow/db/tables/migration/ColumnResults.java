@@ -89,14 +89,14 @@ final class ColumnResults {
                 ? resets.computeTotal(key, state, output.getValue())
                 : toCount(value) - findInitialCount(key, state, inputs, column, outputIndex);
         increments = increments.merge(createTotal(state, output.getValue(), amount, version));
-      } else if (isPending && !hasLaterEdit(state, inputs, column, output.getValue())) {
+      } else if (isPending && hasLaterEdit(state, inputs, column, output.getValue())) {
+        skippedOutputs |= RuleInputs.toOutputBit(rule, output.getValue());
+      } else if (isPending && !hasFinalResult(state, inputs, output.getValue())) {
         cells.put(output.getValue(), new Cell(version, value));
         Cell replaced = state.findVisibleCell(output.getValue());
         if (replaced != null && inputs.isEarlier(replaced.version())) {
           overwritten.add(replaced.version().computeFingerprint());
         }
-      } else if (isPending) {
-        skippedOutputs |= RuleInputs.toOutputBit(rule, output.getValue());
       }
       outputIndex++;
     }
@@ -132,7 +132,20 @@ final class ColumnResults {
             : null;
     return rule.replacesColumn(column.id())
         ? replaced == null || !replaced.version().isAfter(cell.version())
-        : !inputs.getBasis().isAfter(cell.version());
+        : !inputs.selectOutput(storedId).getBasis().isAfter(cell.version());
+  }
+
+  /**
+   * Returns whether a newer app has edited an input of the output since its result, while the late
+   * input belongs to another output.
+   */
+  private static boolean hasFinalResult(RowState state, RuleInputs inputs, String storedId) {
+    Cell result = state.cells().get(storedId);
+    if (result == null || inputs.hasOnlyEarlierInputs()) {
+      return false;
+    }
+    RuleInputs own = inputs.selectOutput(storedId);
+    return !own.hasOnlyEarlierInputs() && !own.getBasis().isAfter(result.version());
   }
 
   private boolean isDefault(String storedId, @Nullable Object value) {

@@ -9,13 +9,18 @@ import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.sql.ParsedStatement;
+import app.dunhollow.db.tables.sql.StatementNames;
+import app.dunhollow.db.tables.sql.TokenStream;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -98,6 +103,32 @@ public record RowRule(
         isDistinct,
         ignoresConflicts,
         fillsNewTable);
+  }
+
+  /**
+   * Returns the stored ids of the inputs that this UPDATE can read for the output {@code storedId}.
+   */
+  public Set<String> listInputsOf(String storedId) {
+    TokenStream tokens = new TokenStream(sql);
+    tokens.skipUntil("SET");
+    StringBuilder text = new StringBuilder(sql.substring(0, tokens.peek().start()));
+    while (tokens.accept("SET") || tokens.accept(",")) {
+      List<String> names =
+          tokens.startsWith("(")
+              ? tokens.readNameList()
+              : List.of(Names.normalize(tokens.readName()));
+      int startIndex = tokens.getIndex();
+      tokens.skipUntil(",", "FROM", "WHERE");
+      if (names.stream().anyMatch(name -> storedId.equals(outputIds.get(name)))) {
+        text.append(' ').append(Names.quoteAll(names)).append(tokens.getTextFrom(startIndex));
+      }
+    }
+    text.append(' ').append(tokens.readRemainingText());
+    Map<String, String> storedIds = new HashMap<>(inputIds);
+    storedIds
+        .keySet()
+        .retainAll(GeneratedColumn.addInputs(source, StatementNames.listNames(text.toString())));
+    return new HashSet<>(storedIds.values());
   }
 
   /** Returns the stored ids of the inputs that are counters. */
