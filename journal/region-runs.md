@@ -143,3 +143,25 @@ transport logic 30%, sync logic 25%, RocksDB reads 17%, curve operations 9%, gar
 The host kept admitting 1,300 streams a second while established work waited. Appends then missed their 2 s deadline, and each such group moved to an engine and sessions, which cost several times
 more. Devices left the slow hosts for equally slow ones, and only then came the storm of dials. After the zone's return the same host loaded 1,700 engines a second, and stored 43 appends from the stream.
 The fleet did not recover in the 190 s at half the load, so the zone's loss and the outage of this run say nothing by themselves.
+
+### With one retry budget per device, and retries on the stream: commit 96ce0301
+
+The same fleet on EPYC 9005, so it is no exact comparison. One of 16 generators never finished its first sessions, for a reason that I did not find. I stopped it and renumbered the others' files for the report, so each load is
+15/16 of the planned one. Two hosts lost 3 to 4 cores to steal for much of the run. One run; times are in seconds.
+
+| Event at 47% of the peak | Result |
+| --- | --- |
+| None | 89-99% of joins within their budget; commit p99 0.2-0.7 |
+| Classrooms, 400 joins a second more | 83-87% within their budget; commit p99 2.6 and more |
+| A zone drops all packets, during those | 3-20% of joins and 35-65% of commits unfinished after 15 s; convergence after the heal p99 27 |
+| One host has two cores | Join p99 1.2-15; that host's connections fell from 39,000 to 8,000 |
+| All devices are cut off for 20 s | Convergence p50 12, p99 23 |
+| All hosts are killed | Ready after 2-8; convergence p99 36 from the restart |
+| A host is erased | 5.3 GB in 230, or 23 MB/s; 86-96% of joins within their budget |
+| **94% of the peak** | No collapse: join p50 0.34-0.38, commit p50 0.22-0.93; 2-5% of operations unfinished; 4.2-4.7 cores per JVM |
+
+The fleet now recovered within 30 s of each fault, and lost no replicated write in 375,000 groups. Generators lacked descriptors in each storm and near the peak, where one needs over 20,000.
+That probably explains the unfinished operations at the peak, and it spares the hosts in storms.
+
+**A lost zone cost the other zones their connections.** Within 2 s a surviving host told every session that an owner was unreachable, which made those devices dial. It then dropped 29,000 packets a second,
+and its own connections fell from 45,800 to 11,800 in 6 s. So the whole region reconnected, not a third of it. That host refused 30,000 dials a second, and served 2,000.
