@@ -20,6 +20,7 @@ import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.quota.HostQuota;
+import app.dunhollow.db.replication.session.Confirmations;
 import app.dunhollow.db.replication.session.LogSummaries;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.store.RecordStore;
@@ -42,12 +43,6 @@ final class HeadSession {
   private static final int MAX_UNREQUESTED_BYTES = 16 * 1024;
 
   private static final int MAX_AWAITED_BATCH_COUNT = 1_024;
-
-  /**
-   * Positions that nobody has requested get a batch of their own only at this lag. A smaller one
-   * costs the next opening message at most as many tips, and saves two packets per delivery.
-   */
-  static final int MAX_POSITION_LAG = 16;
 
   /** A cursor that a crash has outdated only lengthens the next summary. */
   private static final long CURSOR_SAVE_INTERVAL_MILLIS = 60_000;
@@ -312,7 +307,9 @@ final class HeadSession {
     long peerLag =
         lastBatch == null ? 0 : lastBatch.getPosition().getPosition() - confirmedPosition;
     long ownLag = sender.getSentPrefix().getPosition() - announcedPosition;
-    if (opening == null && differentHash == null && Math.max(peerLag, ownLag) >= MAX_POSITION_LAG) {
+    if (opening == null
+        && differentHash == null
+        && Math.max(peerLag, ownLag) >= Confirmations.MAX_POSITION_LAG) {
       sendBatches(List.of(Batch.newBuilder()));
     }
   }

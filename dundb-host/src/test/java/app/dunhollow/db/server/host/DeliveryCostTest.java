@@ -14,7 +14,7 @@ class DeliveryCostTest {
   private final VirtualHost upstream = fleet.listOwners(founder.groupId).get(0);
 
   @Test
-  void memberSendsOneAcknowledgementAndOnePositionPerDelivery() {
+  void memberSendsOnlyAnAcknowledgementPerDelivery() {
     // As in production, heartbeats of the host replace most pings of the member.
     upstream.sessions.followPeerModes();
     member.stop();
@@ -25,7 +25,18 @@ class DeliveryCostTest {
     writeCommits(10, 5_000);
 
     assertThat(member.texts).isEqualTo(founder.texts);
-    assertThat(countSentPackets() - startCount).isLessThanOrEqualTo(10 * 2 + 1);
+    assertThat(countSentPackets() - startCount).isLessThanOrEqualTo(10 + 50 / 15 + 1);
+  }
+
+  @Test
+  void reconnectAfterDeliveriesCostsTheMemberNoMoreBytes() {
+    fleet.scheduler.advanceTime(60_000);
+    countReconnectBytes();
+    long idleBytes = countReconnectBytes();
+
+    writeCommits(3, 5_000);
+
+    assertThat(countReconnectBytes()).isLessThanOrEqualTo(idleBytes + 16);
   }
 
   @Test
@@ -78,6 +89,15 @@ class DeliveryCostTest {
     long deliveryMillis = fleet.scheduler.getMonotonicMillis() - startMillis;
     fleet.scheduler.advanceTime(5_000);
     return deliveryMillis;
+  }
+
+  private long countReconnectBytes() {
+    member.stop();
+    fleet.scheduler.advanceTime(5_000);
+    long startBytes = fleet.network.getLink(member.transport, upstream.transport).getByteCount();
+    member.start();
+    fleet.scheduler.advanceTime(1_000);
+    return fleet.network.getLink(member.transport, upstream.transport).getByteCount() - startBytes;
   }
 
   private long countSentPackets() {

@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The confirmations that one session owes its peer, and those that it has received. */
 public final class Confirmations {
+  /**
+   * Between a device and a host, positions that nobody has requested get a batch of their own only
+   * at this lag. That saves four of the six packets of a delivery. See journal/host-region-mix.md.
+   */
+  public static final int MAX_POSITION_LAG = 16;
+
   private static final int MAX_AWAITED_BATCHES = 1_024;
 
   /** A device's log up to {@code peerPosition} is within this host's up to {@code localEnd}. */
@@ -168,7 +174,7 @@ public final class Confirmations {
   }
 
   boolean hasPendingConfirmation() {
-    return hasUnsentPosition() || !awaitedBatches.isEmpty();
+    return storedPosition != sentStoredPosition || !awaitedBatches.isEmpty();
   }
 
   long getSentStoredPosition() {
@@ -185,8 +191,11 @@ public final class Confirmations {
         .build();
   }
 
-  boolean hasUnsentPosition() {
-    return storedPosition != sentStoredPosition;
+  /** {@code ownLag} counts the items of this log after the latest position that was sent. */
+  boolean arePositionsDue(long ownLag) {
+    boolean toHost = !state.isHost() && state.hasFounding() && state.getMembership().isHost(peer);
+    return Math.max(Math.abs(ownLag), Math.abs(storedPosition - sentStoredPosition))
+        >= (toHost ? MAX_POSITION_LAG : 1);
   }
 
   void addToBatch(Batch.Builder batch) {

@@ -369,8 +369,8 @@ public final class LogSender {
     if (confirmations.isReplyOwed()
         || (endAnnounced && channel.getExchanges().getReplies().isReplyOwed())) {
       sendBatch(Batch.newBuilder(), 0);
-    } else if (confirmations.hasUnsentPosition()
-        || (endAnnounced && hasSentAll() && position != announcedPosition.getPosition())) {
+    } else if (confirmations.arePositionsDue(
+        endAnnounced && hasSentAll() ? position - announcedPosition.getPosition() : 0)) {
       if (positionDeadlineMillis == Long.MAX_VALUE) {
         positionDeadlineMillis = loop.getNowMillis() + POSITION_DELAY_MILLIS;
       }

@@ -567,7 +567,8 @@ public final class SyncSession implements ChannelHandler {
     if (!receiver.isAwaitingRestart()) {
       if (!filter.hasRefused()) {
         confirmations.recordStoredBatch(batch, isActive());
-        if (!wasCaughtUp && isCaughtUp() && hasEqualLog()) {
+        // A host does not confirm what it has sent itself.
+        if ((!wasCaughtUp || peerIsHost) && isCaughtUp() && hasEqualLog()) {
           cursors.recordEqualLog(peer, batch.getPosition(), isActive());
         }
       }

@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.proto.LogSummary;
 import app.dunhollow.db.replication.proto.Route;
 import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
+import app.dunhollow.db.replication.session.Confirmations;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class HostSession implements StreamListener {
   private long sentPosition;
 
   private long storedPosition;
+  private long sentStoredPosition;
   private long lastBatchMillis;
   private @Nullable Cancellable positionTimer;
   private @Nullable SnapshotDownload download;
@@ -142,6 +144,7 @@ final class HostSession implements StreamListener {
     }
     if (active || !log.hasUnreplicatedEntries()) {
       sentPosition = log.getPosition();
+      sentStoredPosition = storedPosition;
       sendMessage(SyncMessage.newBuilder().setBatch(batch.setPosition(log.getEnd())));
     }
   }
@@ -318,7 +321,9 @@ final class HostSession implements StreamListener {
 
   private void recordPosition(LogPosition position) {
     link.cursor = position;
-    if (storedPosition != position.getPosition() && positionTimer == null && !closed) {
+    if (Math.abs(position.getPosition() - sentStoredPosition) >= Confirmations.MAX_POSITION_LAG
+        && positionTimer == null
+        && !closed) {
       schedulePosition(lastBatchMillis + MAX_POSITION_DELAY_MILLIS, POSITION_DELAY_MILLIS);
     }
     storedPosition = position.getPosition();
