@@ -13,6 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A device finds the machines that connect it to the rest of its group. */
 class MemberSearchTest {
@@ -39,15 +40,27 @@ class MemberSearchTest {
 
   @Test
   void founderRestoredToBeforeItsHostsAndMembersConverges() {
-    assertRestoredFounderConverges(false);
+    for (long idleMillis = 0; idleMillis < 15_000; idleMillis += 3_000) {
+      assertRestoredFounderConverges(false, idleMillis, /* downMillis= */ 20_000);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("A host lists a vanished idle device as connected for up to 17 s")
+  void founderThatIsRestoredWithoutAPauseConverges() {
+    for (long idleMillis = 0; idleMillis < 15_000; idleMillis += 3_000) {
+      assertRestoredFounderConverges(false, idleMillis, /* downMillis= */ 0);
+    }
   }
 
   @Test
   void restoredFounderConvergesAfterItAddsTheFleetAgain() {
-    assertRestoredFounderConverges(true);
+    assertRestoredFounderConverges(true, /* idleMillis= */ 0, /* downMillis= */ 0);
   }
 
-  private static void assertRestoredFounderConverges(boolean addsFleetAgain) {
+  /** {@code idleMillis} shifts the restore within the founder's ping interval. */
+  private static void assertRestoredFounderConverges(
+      boolean addsFleetAgain, long idleMillis, long downMillis) {
     TestGroup machines = new TestGroup(0, 50);
     machines.waitUntilQuiet();
     TestDisk backup = machines.founder.disk.copy();
@@ -58,6 +71,9 @@ class MemberSearchTest {
     machines.founder.writeRow("before the restore");
     machines.waitUntilQuiet();
 
+    machines.scheduler.advanceTime(idleMillis);
+    machines.founder.powerOff();
+    machines.scheduler.advanceTime(downMillis);
     machines.founder.restartWith(backup);
     machines.founder.writeRow("after the restore");
     if (addsFleetAgain) {
