@@ -27,7 +27,7 @@ final class LogTails {
 
   /**
    * Returns the entries that the copy with {@code otherTips} lacks, and the tips of {@code log}.
-   * Returns null if those entries need a session.
+   * Returns null if those entries, or a fork, need a session.
    */
   static @Nullable LogTail findTail(EntryLog log, List<EntryId> otherTips) {
     Ancestry ancestry = log.getAncestry();
@@ -35,8 +35,12 @@ final class LogTails {
     try {
       for (EntryId tip : otherTips) {
         if (!coverage.addEntry(tip)) {
+          List<EntryId> ownTips = ancestry.getTips(tip.chain());
+          if (ownTips.stream().anyMatch(own -> own.sequence() >= tip.sequence())) {
+            return null;
+          }
           // That copy is ahead on this chain. If it has forked instead, it will miss a tip.
-          ancestry.getTips(tip.chain()).forEach(coverage::addEntry);
+          ownTips.forEach(coverage::addEntry);
         }
       }
       List<ByteString> entries =
