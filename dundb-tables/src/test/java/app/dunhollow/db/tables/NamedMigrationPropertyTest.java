@@ -29,6 +29,12 @@ class NamedMigrationPropertyTest {
   private static final String TASKS =
       "CREATE TABLE tasks (id TEXT PRIMARY KEY, tag TEXT, minutes INTEGER DEFAULT 1, width INTEGER, height INTEGER, points INTEGER COUNTER DEFAULT 0)";
 
+  private static final List<String> INSERT_FORMATS =
+      List.of(
+          "INSERT INTO tasks (id, tag, points) VALUES ('%d-%d', 't%d', %d)",
+          "INSERT OR IGNORE INTO tasks (id, tag, points) VALUES ('%d-%d', 't%d', %d)",
+          "INSERT INTO tasks (id, tag, points) VALUES ('%d-%d', 't%d', %d) ON CONFLICT DO UPDATE SET tag = excluded.tag, points = points + excluded.points");
+
   /** Stands for a rebuild of the table as the earlier steps have left it. */
   private static final String REBUILD = "rebuild";
 
@@ -65,6 +71,9 @@ class NamedMigrationPropertyTest {
           List.of(
               "CREATE TABLE marks (id TEXT PRIMARY KEY, tag TEXT CHECK (tag > 't2'), code UNIQUE); INSERT OR IGNORE INTO marks SELECT id, tag, id FROM tasks",
               "DELETE FROM marks WHERE id = '%1$s'"),
+          List.of(
+              "ALTER TABLE tasks RENAME TO jobs; UPDATE jobs SET tag = tag || 'a', minutes = minutes + length(coalesce(id, '')); ALTER TABLE jobs RENAME TO tasks",
+              "UPDATE tasks SET tag = 't%2$d' WHERE id = '%1$s'"),
           List.of(REBUILD, "UPDATE tasks SET points = points - %2$d WHERE id = '%1$s'"));
 
   private final List<String> migrations = new ArrayList<>();
@@ -133,6 +142,8 @@ class NamedMigrationPropertyTest {
             List.of(
                 "UPDATE tasks SET tag = 't%2$d' WHERE id = '%1$s'",
                 "UPDATE tasks SET minutes = %2$d WHERE id = '%1$s'",
+                "UPDATE tasks SET minutes = %2$d, tag = NULL WHERE id = '%1$s'",
+                "INSERT INTO tasks (id, minutes) VALUES ('%1$s', %2$d) ON CONFLICT DO UPDATE SET minutes = excluded.minutes",
                 "DELETE FROM tasks WHERE id = '%1$s' AND %2$d < 4"));
     writeFormats.add(List.copyOf(formats));
     writesByVersion.add(new ArrayList<>());
@@ -193,8 +204,7 @@ class NamedMigrationPropertyTest {
           write(
               device,
               version,
-              "INSERT INTO tasks (id, tag, points) VALUES ('%d-%d', 't%d', %d)"
-                  .formatted(index, step, value, value));
+              cluster.pickOne(INSERT_FORMATS).formatted(index, step, value, value));
       case 7 ->
           writeRow(
               device,
