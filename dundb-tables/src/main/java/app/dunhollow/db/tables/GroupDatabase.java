@@ -479,6 +479,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     }
     store.getManifests().deleteReplicated();
     keyValues.writeChanges(store.getChecksums().addRecord(changes, groupName));
+    if (eraser.isRewriteRequested()) {
+      keyValues.eraseReplacedRecords();
+    }
     if (merger.hasLargeWrite()) {
       checkpointer.commitWithoutCheckpoint();
 

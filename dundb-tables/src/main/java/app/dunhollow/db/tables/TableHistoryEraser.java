@@ -11,6 +11,11 @@ record TableHistoryEraser(GroupDatabase database) implements HistoryEraser {
   }
 
   @Override
+  public void eraseDeletedRecords() {
+    database.getEraser().requestRewrite(/* always= */ false);
+  }
+
+  @Override
   public void eraseHistory(long wallMillis, boolean thorough) {
     eraseLostValues();
     database.getMerger().eraseConflicts(wallMillis);

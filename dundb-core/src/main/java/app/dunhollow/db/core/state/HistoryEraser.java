@@ -8,6 +8,9 @@ public interface HistoryEraser {
   /** Erases the lost values that snapshots would carry, and keeps only the fact of each loss. */
   default void eraseLostValues() {}
 
+  /** Erases what the file keeps of deleted and overwritten records, as far as that is quick. */
+  default void eraseDeletedRecords() {}
+
   /**
    * Also erases the conflicts and the results of transactions from before {@code wallMillis}, and
    * what the file keeps of all deleted records.

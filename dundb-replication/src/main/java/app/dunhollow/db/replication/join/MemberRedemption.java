@@ -111,6 +111,7 @@ public final class MemberRedemption {
         state.appendControl(
             state.getKeyRing().createOwnGrantRecord(state.getMachine().environment().random()));
         state.eraseSecret(invitation);
+        state.getHistoryEraser().eraseDeletedRecords();
       }
     }
   }

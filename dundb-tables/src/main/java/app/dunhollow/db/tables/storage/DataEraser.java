@@ -85,6 +85,10 @@ public final class DataEraser {
     requestWalErasure();
   }
 
+  public boolean isRewriteRequested() {
+    return rewritesAlways != null;
+  }
+
   public boolean isErasurePending() {
     return erasurePending;
   }
