@@ -48,8 +48,9 @@ public interface Account {
 
   /**
    * Removes another device from the account and from every group, together with the devices that it
-   * has linked to single groups. The order is on disk when the call returns, also offline; the call
-   * waits up to 10 s for its effect. The device erases its groups if it connects.
+   * has linked to single groups, and any device of which it is a restored backup. If that is this
+   * one, it gets a new id. The order is on disk when the call returns, also offline; the call waits
+   * up to 10 s for its effect. The device erases its groups if it connects.
    *
    * @return the ids of the devices that have been removed so far
    * @throws app.dunhollow.db.error.PermissionDeniedException if the account key has restored that

@@ -10,6 +10,7 @@ import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.InvitationInfo;
 import app.dunhollow.db.InvitationOptions;
+import app.dunhollow.db.RecoverableGroup;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.error.PermissionDeniedException;
@@ -17,6 +18,7 @@ import app.dunhollow.db.internal.files.DeviceKeys;
 import app.dunhollow.db.replication.invitation.AccountInvitations;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.ByteBuffer;
@@ -32,6 +34,8 @@ import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a removed member, a replaced key and the thief of a device cannot do. */
 class AccountRemovalTest extends AccountFleet {
@@ -208,6 +212,60 @@ class AccountRemovalTest extends AccountFleet {
         .isEqualTo(GroupState.WRITABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void removalOfACopyAlsoEndsTheOriginalsKeyThatItHolds(boolean removedByOriginal)
+      throws Exception {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    Group club = openDevice("friend").createGroup("Club", SCHEMA);
+    joinGroup(phone, club, Role.WRITER);
+    Device laptop = linkDevice("laptop", phone);
+    String sharedId = phone.getId();
+    phone.close();
+    copyDirectory(directory.resolve("phone"), directory.resolve("copy"));
+    Device copy = openDevice("copy");
+    waitUntil(
+        () ->
+            copy.getGroups().stream()
+                .noneMatch(group -> group.getStatus().deviceId().equals(sharedId)));
+    awaitSynced(copy);
+    String copyId = copy.getId();
+    copy.close();
+    Device remover = removedByOriginal ? openDevice("phone") : laptop;
+    awaitSynced(remover);
+
+    assertThat(remover.getAccount().removeDevice(copyId)).contains(copyId);
+
+    assertThat(awaitSynced(remover).deviceIds())
+        .contains(remover.getId(), laptop.getId())
+        .doesNotContain(sharedId, copyId);
+    for (Group group : remover.getGroups()) {
+      writeNote(group, "second");
+      assertThat(listDeviceIds(group)).doesNotContain(sharedId, copyId);
+    }
+    assertThat(readNotes(club)).containsExactly("second");
+    closeDevices();
+    assertThat(openDevice(removedByOriginal ? "phone" : "laptop").syncOnce(TIMEOUT)).isTrue();
+    closeDevices();
+    assertThat(restoreDevice("restored", key).getGroups())
+        .hasSize(2)
+        .allMatch(group -> readNotes(group).contains("second"));
+  }
+
+  @Test
+  void noFileOfARunningDeviceKeepsAGroupsRecoveryKey() throws Exception {
+    RecoverableGroup created = openDevice("phone").createRecoverableGroup("Home", SCHEMA);
+    writeNote(created.group(), "first");
+
+    assertThat(
+            openDevice("recovered").joinGroup(created.recoveryKey()).awaitWritable(TIMEOUT).state())
+        .isEqualTo(GroupState.WRITABLE);
+
+    waitUntil(() -> findFilesWithInvitation("recovered", created.recoveryKey()).isEmpty());
+  }
+
   @Test
   void stolenPhoneCannotRemoveALaterRestore() {
     Device phone = openDevice("phone");
@@ -265,13 +323,17 @@ class AccountRemovalTest extends AccountFleet {
         .allMatch(link -> link.revoked() || link.useCount() == 1);
   }
 
+  private List<Path> findFilesWithKey(String name, String accountKey) {
+    return findFilesWithInvitation(
+        name, AccountInvitations.TextKind.ACCOUNT_KEY.parse(accountKey).encode());
+  }
+
   /**
    * Tries the device's storage keys at every offset of every file, free pages and WALs included.
    */
-  private List<Path> findFilesWithKey(String name, String accountKey) throws IOException {
+  private List<Path> findFilesWithInvitation(String name, String text) {
     Path dataDirectory = directory.resolve(name);
     ByteString seed = DeviceKeys.loadIdentity(dataDirectory, null, new SecureRandom()).getSeed();
-    String text = AccountInvitations.TextKind.ACCOUNT_KEY.parse(accountKey).encode();
     ByteString plaintext = ByteString.copyFromUtf8(text);
     List<Path> matches = new ArrayList<>();
     try (Stream<Path> files = Files.walk(dataDirectory)) {
@@ -289,6 +351,8 @@ class AccountRemovalTest extends AccountFleet {
           matches.add(file.getFileName());
         }
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return matches;
   }

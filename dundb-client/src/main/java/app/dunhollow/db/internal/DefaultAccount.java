@@ -4,7 +4,6 @@ import app.dunhollow.db.Account;
 import app.dunhollow.db.AccountState;
 import app.dunhollow.db.AccountStatus;
 import app.dunhollow.db.core.files.PrivateFiles;
-import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.StorageException;
@@ -13,7 +12,6 @@ import app.dunhollow.db.internal.account.AccountRunner;
 import app.dunhollow.db.internal.account.AccountStore;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.wire.AccountFile;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -27,6 +25,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +40,7 @@ final class DefaultAccount implements Account {
   private final Path file;
   private final Machine machine;
   private final GroupRegistry registry;
-  private final Function<MachineId, Founding> foundingFactory;
+  private final Supplier<DeviceGroups> groupsFactory;
   private final CallbackExecutors executors;
   private volatile @Nullable AccountRunner runner;
   private boolean closed;
@@ -50,12 +49,12 @@ final class DefaultAccount implements Account {
       Path dataDirectory,
       Machine machine,
       GroupRegistry registry,
-      Function<MachineId, Founding> foundingFactory,
+      Supplier<DeviceGroups> groupsFactory,
       CallbackExecutors executors) {
     file = dataDirectory.resolve("account");
     this.machine = machine;
     this.registry = registry;
-    this.foundingFactory = foundingFactory;
+    this.groupsFactory = groupsFactory;
     this.executors = executors;
   }
 
@@ -198,7 +197,7 @@ final class DefaultAccount implements Account {
       runner =
           new AccountRunner(
               machine,
-              new DeviceGroups(registry, foundingFactory),
+              groupsFactory.get(),
               new AccountStore(readFile(), this::writeFile),
               executors);
     }

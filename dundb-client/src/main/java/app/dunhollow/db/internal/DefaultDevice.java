@@ -106,7 +106,15 @@ public final class DefaultDevice implements Device {
       resources.addResource(registry::close);
       account =
           new DefaultAccount(
-              directory.getPath(), machine, registry, key -> createFounding(key, false), executors);
+              directory.getPath(),
+              machine,
+              registry,
+              () ->
+                  new DeviceGroups(
+                      registry,
+                      key -> createFounding(key, false),
+                      () -> network.addKey(keys.addKey(environment.random()))),
+              executors);
       resources.addResource(account::close);
       registry.setAccount(account);
       account.loadIfPresent();

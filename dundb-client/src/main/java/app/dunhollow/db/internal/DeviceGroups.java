@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class DeviceGroups implements AccountGroups {
   private final GroupRegistry registry;
   private final Function<MachineId, Founding> foundingFactory;
+  private final Runnable keyGenerator;
 
-  DeviceGroups(GroupRegistry registry, Function<MachineId, Founding> foundingFactory) {
+  DeviceGroups(
+      GroupRegistry registry,
+      Function<MachineId, Founding> foundingFactory,
+      Runnable keyGenerator) {
+    this.keyGenerator = keyGenerator;
     this.registry = registry;
     this.foundingFactory = foundingFactory;
   }
@@ -90,6 +95,12 @@ final class DeviceGroups implements AccountGroups {
     if (group != null) {
       group.getHolder().setPaused(paused);
     }
+  }
+
+  @Override
+  public void addDeviceKey() {
+    keyGenerator.run();
+    registry.reloadAllGroups();
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,10 @@ final class DeviceNetworks {
   private final DeviceOptions options;
   private final NetworkFactory factory;
   private final List<Key> keys = new ArrayList<>();
+
+  /** The live value of {@link Machine#keys}: empty while there is only one. */
+  private final List<DeviceKey> machineKeys = new CopyOnWriteArrayList<>();
+
   private final Key listeningKey;
   private final Map<Key, DeviceNetwork> networks = new LinkedHashMap<>();
   private PeerNetwork.@Nullable StreamAcceptor acceptor;
@@ -48,7 +53,14 @@ final class DeviceNetworks {
     Machine machine =
         new Machine(keys.get(0).identity, environment, keys.get(0).getNetwork())
             .withFeatures(options.features);
-    return keys.size() == 1 ? machine : machine.withKeys(List.copyOf(keys));
+    machineKeys.addAll(keys.size() == 1 ? List.of() : keys);
+    return machine.withKeys(machineKeys);
+  }
+
+  /** A group starts to use {@code identity} when its replica loads again. */
+  synchronized void addKey(Identity identity) {
+    keys.add(new Key(identity));
+    machineKeys.addAll(keys.subList(machineKeys.size(), keys.size()));
   }
 
   List<Address> getAddresses() {

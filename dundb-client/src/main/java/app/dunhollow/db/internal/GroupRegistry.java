@@ -233,6 +233,13 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
     openGroups.requestExchange();
   }
 
+  /** Also opens the dormant groups, whose watch is under the previous key. */
+  void reloadAllGroups() {
+    reloadReplicas();
+    openGroups.discardWatcher();
+    groups.values().forEach(group -> openGroups.queueOpen(group.getHolder()::openIfPossible));
+  }
+
   void reloadReplicas() {
     listOpenReplicas().forEach(Replica::reload);
   }

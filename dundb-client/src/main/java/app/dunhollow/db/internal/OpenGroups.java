@@ -62,6 +62,11 @@ final class OpenGroups {
     return watcher;
   }
 
+  /** The present watcher ends with its last watch. */
+  synchronized void discardWatcher() {
+    watcher = null;
+  }
+
   /** Asks the hosts whether a dormant group has changed. */
   synchronized void requestExchange() {
     if (watcher != null) {

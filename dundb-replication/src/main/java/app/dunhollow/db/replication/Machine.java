@@ -17,7 +17,8 @@ import java.util.List;
  * @param diskCreatedAtMillis the wall time at which its files were found restored or, on a host,
  *     absent
  * @param confirmedClock measures the retention periods before an erasure
- * @param keys all keys of a restored device, oldest first; else empty
+ * @param keys all keys of a restored device, oldest first; else empty. A client can add one while
+ *     it runs.
  * @param features what the machine announces; it uses no other optional feature
  */
 public record Machine(

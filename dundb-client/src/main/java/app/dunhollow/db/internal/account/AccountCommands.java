@@ -15,12 +15,14 @@ import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.invitation.AccountInvitations;
 import app.dunhollow.db.replication.invitation.Invitation;
 import app.dunhollow.db.replication.invitation.RecoveryKey;
+import app.dunhollow.db.replication.membership.AccountLinks;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
 import app.dunhollow.db.replication.membership.wire.DirectoryEntry;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The durable steps of the calls of {@link app.dunhollow.db.Account}. None waits for the network.
@@ -135,7 +137,16 @@ public final class AccountCommands {
     if (directory.listedDevices.contains(device)) {
       checkRemovable(directory, device);
     }
-    sync.orderRemoval(device, isOnline);
+    Set<MachineId> devices =
+        groups.callEngine(
+            directory.id,
+            engine ->
+                engine
+                    .getMembership()
+                    .readReplica(
+                        replica -> AccountLinks.listHeldKeys(replica.getMembership(), device)));
+    devices.add(device);
+    sync.orderRemovals(devices, isOnline);
   }
 
   public void detachDevice() {

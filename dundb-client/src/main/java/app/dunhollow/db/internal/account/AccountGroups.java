@@ -43,6 +43,9 @@ public interface AccountGroups {
   /** See {@code Replica.setPaused}. No effect if the group is absent. Does not block. */
   void setPaused(GroupId groupId, boolean paused);
 
+  /** Gives this device a new key, to which each group then switches as after a restored backup. */
+  void addDeviceKey();
+
   /** Deletes the group's files, whatever they hold. No effect if it is absent. */
   void eraseGroup(GroupId groupId);
 }

@@ -8,6 +8,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.error.InvalidRequestException;
+import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.internal.events.CallbackExecutors;
 import app.dunhollow.db.replication.Machine;
 import java.util.ArrayList;
@@ -218,6 +219,10 @@ public final class AccountRunner {
     synchronized (passLock) {
       try {
         runPass();
+      } catch (PermissionDeniedException e) {
+        // The directory has removed this device during the pass, and its next status causes
+        // another.
+        LOG.debug("Cannot update the account", e);
       } catch (RuntimeException e) {
         if (!closed) {
           LOG.warn("Cannot update the account; retrying in {} ms", RETRY_DELAY_MILLIS, e);

@@ -67,6 +67,21 @@ public final class AccountStore {
         });
   }
 
+  void addRemovals(Set<MachineId> devices, List<GroupId> groupIds) {
+    updateContent(
+        file -> {
+          List<AccountFile.Removal> others = new ArrayList<>(file.getRemovalsList());
+          others.removeIf(removal -> devices.contains(new MachineId(removal.getDevice())));
+          file.clearRemovals().addAllRemovals(others);
+          for (MachineId device : devices) {
+            AccountFile.Removal.Builder removal =
+                AccountFile.Removal.newBuilder().setDevice(device.bytes());
+            groupIds.forEach(groupId -> removal.addGroupIds(groupId.bytes()));
+            file.addRemovals(removal);
+          }
+        });
+  }
+
   /** Returns the devices whose removal has yet to take effect in {@code groupId}. */
   Set<MachineId> listRemovals(GroupId groupId) {
     return content.getRemovalsList().stream()

@@ -9,6 +9,7 @@ import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.SyncError;
+import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
@@ -16,7 +17,6 @@ import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.internal.engine.CommitReceipt;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.replication.Machine;
-import app.dunhollow.db.replication.membership.wire.AccountFile;
 import app.dunhollow.db.replication.membership.wire.DirectoryEntry;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
@@ -52,6 +52,9 @@ public final class AccountSync {
    */
   private static final long LINK_DELAY_MILLIS = 3_000;
 
+  /** A pass opens dormant groups for this long, so that a call with a new key returns soon. */
+  private static final long SLICE_MILLIS = 200;
+
   private static final long RETRY_DELAY_MILLIS = 5_000;
 
   /** A group that needs no update until one of these changes. */
@@ -76,6 +79,7 @@ public final class AccountSync {
   private boolean directoryPaused = true;
   private long removalDeadlineMillis;
   private long nextPassMillis;
+  private long sliceEndMillis;
 
   public AccountSync(Machine machine, AccountGroups groups, AccountStore store) {
     this.machine = machine;
@@ -207,13 +211,9 @@ public final class AccountSync {
     errors.clear();
   }
 
-  /** Stores the order to remove {@code device} from all present groups. */
-  void orderRemoval(MachineId device, boolean awaitsCatchUp) {
-    AccountFile.Removal.Builder removal =
-        AccountFile.Removal.newBuilder().setDevice(device.bytes());
-    groups.listGroupIds().forEach(groupId -> removal.addGroupIds(groupId.bytes()));
-    store.retainRemovals((other, groupId) -> !other.equals(device));
-    store.updateContent(file -> file.addRemovals(removal));
+  /** Stores the order to remove {@code devices} from all present groups. */
+  void orderRemovals(Set<MachineId> devices, boolean awaitsCatchUp) {
+    store.addRemovals(devices, groups.listGroupIds());
     removalDeadlineMillis = getNowMillis() + (awaitsCatchUp ? REMOVAL_DELAY_MILLIS : 0);
     removedDevices.clear();
     errors.clear();
@@ -294,6 +294,7 @@ public final class AccountSync {
     groupIds.removeIf(store::isDirectory);
     directoryExchanges.keySet().retainAll(new HashSet<>(groupIds));
     List<SqlStatement> statements = new ArrayList<>();
+    sliceEndMillis = getNowMillis() + SLICE_MILLIS;
     for (GroupId groupId : groupIds) {
       boolean isCurrent = alone || currentGroups.contains(groupId);
       if (tryStep(groupId, () -> updateGroup(groupId, present, isCurrent, statements))) {
@@ -355,6 +356,12 @@ public final class AccountSync {
     if (removals.isEmpty()) {
       return false;
     }
+    List<Identity> ownKeys = machine.listIdentities();
+    if (removals.contains(ownKeys.get(ownKeys.size() - 1).getId())) {
+      // A copy of this device is being removed, and has this key too.
+      groups.addDeviceKey();
+      return true;
+    }
     Directory present = groups.callEngine(directoryId, Directory::read);
     GroupUpdate.Conditions conditions =
         new GroupUpdate.Conditions(true, true, true, device -> false);
@@ -386,6 +393,10 @@ public final class AccountSync {
       return false;
     }
     settledGroups.remove(groupId);
+    if (engine == null && getNowMillis() > sliceEndMillis) {
+      schedulePass(sliceEndMillis);
+      return true;
+    }
     boolean pending = false;
     if (isExcluded(groupStatus)) {
       directoryExchanges.remove(groupId);

@@ -103,7 +103,9 @@ final class GroupUpdate {
   /** Applies {@code removals} to the directory itself. */
   void updateDirectory(Set<MachineId> removals) {
     if (canEdit(removals)) {
-      removals.stream().filter(this::isListed).forEach(this::applyRemoval);
+      removals.stream()
+          .filter(device -> !deferIfSelf(device) && isListed(device))
+          .forEach(this::applyRemoval);
     }
   }
 
@@ -134,11 +136,10 @@ final class GroupUpdate {
   private void applyRemovals(Set<MachineId> removals) {
     for (MachineId device : removals) {
       boolean inAccount = directory.knownDevices.contains(device);
-      if (device.equals(replica.getId())) {
-        // A restored backup has yet to switch to its new key here, and would leave the group.
-        pendingRemovals.add(device);
-        pending = true;
-      } else if (!conditions.removalsOverdue() && !requireCaughtUp()) {
+      if (deferIfSelf(device)) {
+        continue;
+      }
+      if (!conditions.removalsOverdue() && !requireCaughtUp()) {
         pendingRemovals.add(device);
       } else if (inAccount ? isListed(device) : createLinks().listDevices().containsKey(device)) {
         applyRemoval(device);
@@ -146,6 +147,18 @@ final class GroupUpdate {
         revokeStoredProofs(device);
       }
     }
+  }
+
+  /**
+   * Until the group has switched to this device's new key, removing the old one would be leaving.
+   */
+  private boolean deferIfSelf(MachineId device) {
+    boolean isSelf = device.equals(replica.getId());
+    if (isSelf) {
+      pendingRemovals.add(device);
+      pending = true;
+    }
+    return isSelf;
   }
 
   /** A device that never reached the group may hold a proof for it, or a link code's invitation. */

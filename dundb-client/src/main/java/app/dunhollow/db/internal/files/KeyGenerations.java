@@ -73,8 +73,20 @@ public final class KeyGenerations {
     }
   }
 
+  /** Saves and returns a new key, which no present copy of the directory can compute. */
+  public synchronized Identity addKey(Random random) {
+    salts.add(Bytes.encodeHex(Bytes.generateRandom(random, SALT_LENGTH)));
+    try {
+      writeFile();
+    } catch (StorageException e) {
+      salts.remove(salts.size() - 1);
+      throw e;
+    }
+    return listKeys().get(salts.size());
+  }
+
   /** Returns the keys, oldest first. */
-  public List<Identity> listKeys() {
+  public synchronized List<Identity> listKeys() {
     List<Identity> keys = new ArrayList<>(List.of(firstKey));
     for (String salt : salts) {
       keys.add(

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +129,20 @@ public final class AccountLinks {
         .filter(proposal -> proposal.author().equals(authority))
         .map(Proposal::removal)
         .anyMatch(removal -> removal != null && removal.devices().containsAll(grants));
+  }
+
+  /** Returns the present devices whose keys {@code device} holds as a restored backup of theirs. */
+  public static Set<MachineId> listHeldKeys(Membership membership, MachineId device) {
+    Map<DeviceGrant, DeviceGrant> oldGrants = membership.getGraph().oldGrantsByLinkedGrant;
+    Set<MachineId> keys = new TreeSet<>();
+    for (DeviceGrant grant : membership.getGraph().getGrants(device)) {
+      for (DeviceGrant old = oldGrants.get(grant); old != null; old = oldGrants.get(old)) {
+        if (membership.getRole(old.device) != null) {
+          keys.add(old.device);
+        }
+      }
+    }
+    return keys;
   }
 
   /** Returns what {@code device} has announced in the group of {@code membership}. */

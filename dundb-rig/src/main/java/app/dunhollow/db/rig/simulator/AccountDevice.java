@@ -240,6 +240,11 @@ final class AccountDevice implements AccountGroups {
   }
 
   @Override
+  public void addDeviceKey() {
+    throw new IllegalStateException("The scenario has no copy of " + this);
+  }
+
+  @Override
   public void eraseGroup(GroupId groupId) {
     if (openGroups.containsKey(groupId)) {
       world.trace.logEvent(this + " erases group " + groupId);
