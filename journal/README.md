@@ -29,6 +29,8 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Transport
 
+- [One-way heartbeats](heartbeats.md)
+- [A relay's capacity, fairness and authorization](relay-capacity.md)
 - [Multiplexing, redialing and failure detection](link-multiplexer.md)
 - [Choice of the transport](transport-choice.md)
 - [Own event loops, and the transport's cost on a host](transport-event-loop.md)
@@ -91,6 +93,8 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Hosts
 
+- [What a stored byte costs on a host's disk](host-disk-amplification.md)
+- [The operator's orders, and the list of groups](operator-orders.md)
 - [What a host spends its CPU on](fleet-capacity.md)
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Admission control](admission-control.md)
@@ -113,6 +117,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Testing and measurement
 
+- [Runs of the fault test](fault-test-runs.md)
 - [Review of the weakened checks](weakened-checks.md)
 - [Baseline](baseline.md)
 - [The time of `.ci/run`](build-time.md)
@@ -132,6 +137,10 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## Interfaces
 
+- [Android: lifecycle, network, jobs and push](android-sync.md)
+- [The JavaScript client](javascript-client.md)
+- [Push: who decides, and who posts](push.md)
+- [Attachments](attachments.md)
 - [The Android artifact](android-artifact.md)
 - [Transactions and callbacks in the client](client-transactions.md)
 - [The command line: one code path, and its start time](command-line.md)
@@ -140,6 +149,7 @@ decision: the options that were tried, their numbers, and what failed.
 
 ## SQL and tables
 
+- [Hashed keys: a second history per table](hashed-keys.md)
 - [Limits of migrations and drops](migration-limits.md)
 - [Assigned integer keys](assigned-keys.md)
 - [Bound dates and decimals, and generated keys](bound-values.md)

@@ -23,3 +23,8 @@ Heal times omit the devices that were still joining.
 
 No longer run has been made since [neighbor rings](neighbor-rings.md) replaced the previous topology. With that one, 2 of 7 heals of 40 devices were late
 (up to 16.8 s, commit 52d01348), as were 5 of 47 heals of 20 devices in 30 minutes (up to 14.5 s, commit 81b4c697).
+
+## With attachments, accounts, compaction and kept sessions
+
+The 40-device command with seed 67510874, on 14bafb0b plus the five host commits that followed it: 8,810 acknowledged writes, 196 joins, and 8 heals with a median of 4.0 s and a slowest of 7.0 s. It had no violation.
+The emulator was late for 1.2 s in all.
