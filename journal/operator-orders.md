@@ -22,8 +22,8 @@ A drained host was the hard case. It is in no list, so the owners took its hando
 An order closes the group's device streams, also for a quota. The next dial then gets the refusal or the new remainder by the existing messages, so devices of 42a1f311 need nothing.
 The head record names the ordered quota from which it was derived, and is invalid under another.
 
-A test showed a wrong answer: after a deletion, an idle device still reported `replicated`, so `forget` would have erased the last copy. The refusal now voids the hosts' confirmations. That is kept
-in memory, so a device that restarts offline reports `replicated` again until its next dial, as it would after the loss of all three disks.
+A test showed a wrong answer: after a deletion, an idle device still reported `replicated`, so `forget` would have erased the last copy. The refusal now voids the hosts' confirmations. That was first kept
+in memory, so a device that restarted offline reported `replicated` again; it is now in the `ProgressRecord`. A former member had the same gap, and now forgets such a group by the rule of a group without hosts.
 
 ## Where sizes live
 

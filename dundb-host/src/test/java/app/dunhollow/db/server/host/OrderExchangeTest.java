@@ -136,6 +136,41 @@ class OrderExchangeTest {
   }
 
   @Test
+  void deviceThatRestartsOfflineAfterADeletionIsNotReplicated() {
+    fleet.scheduler.advanceTime(ENGINE_UNLOAD_MILLIS);
+    assertThat(founder.replica.getStatus().replicated()).isTrue();
+    operator.setAccess(groupId, GROUP_ACCESS_DELETED);
+    fleet.scheduler.advanceTime(MAX_EFFECT_MILLIS);
+    fleet.hosts.forEach(VirtualHost::kill);
+
+    founder.stop();
+    founder.start();
+    fleet.scheduler.advanceTime(MAX_EFFECT_MILLIS);
+
+    assertThat(founder.replica.getStatus().replicated()).isFalse();
+    assertThat(founder.replica.findForgetRefusal()).contains("hosts lack");
+  }
+
+  @Test
+  void formerMemberDoesNotForgetTheOnlyCopyAfterADeletion() {
+    fleet.scheduler.advanceTime(MAX_EFFECT_MILLIS);
+    founder.stop();
+    member.writeText("only on the hosts and the member");
+    member.awaitReplicated();
+    member.removeDevice(member);
+    fleet.scheduler.advanceTime(MAX_EFFECT_MILLIS);
+    assertThat(member.replica.findForgetRefusal()).isNull();
+
+    operator.setAccess(groupId, GROUP_ACCESS_DELETED);
+    member.stop();
+    member.start();
+    fleet.scheduler.advanceTime(MAX_EFFECT_MILLIS);
+
+    assertThat(findErrorCode(member)).isEqualTo("DELETED_BY_OPERATOR");
+    assertThat(member.replica.findForgetRefusal()).contains("last copy");
+  }
+
+  @Test
   void deletedGroupCanMoveToAnotherFleet() {
     operator.setAccess(groupId, GROUP_ACCESS_DELETED);
     fleet.scheduler.advanceTime(MAX_EFFECT_MILLIS);

@@ -25,6 +25,9 @@ public final class ChannelTable {
     /** Runs before each event of a channel, and may close it. */
     default void beforeEvent() {}
 
+    /** {@code peer} has refused the group, because its operator has deleted it. */
+    default void onOperatorDeletion(MachineId peer) {}
+
     /** {@code failure} has ended a channel. */
     void onCorruption(CorruptRecordException failure);
   }
@@ -164,7 +167,7 @@ public final class ChannelTable {
   void recordRefusal(MachineId peer, Refusal reason) {
     lastError.set(new ReplicaError(reason.getCode(), reason.getMessage()));
     if (reason.getCode().equals(ReplicaError.DELETED_BY_OPERATOR_CODE)) {
-      state.getOperatorDeletions().addHost(peer);
+      listener.onOperatorDeletion(peer);
     }
     backoff.postponeDial(peer, Math.min(reason.getRetryAfterMillis(), MAX_RETRY_MILLIS));
   }

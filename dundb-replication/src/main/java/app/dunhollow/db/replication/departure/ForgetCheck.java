@@ -56,7 +56,10 @@ public final class ForgetCheck {
 
     if (!membership.getHosts().isEmpty()) {
       if (durability.isFormerMember()) {
-        return holdsUnhostedCommit() ? LAST_COPY_REFUSAL : null;
+        return holdsUnhostedCommit()
+                || (durability.isDeletedByOperator() && mayHoldLastCopy(listOtherDevices()))
+            ? LAST_COPY_REFUSAL
+            : null;
       }
       return durability.isReplicated()
           ? null

@@ -2,6 +2,7 @@ package app.dunhollow.db.replication.engine;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.HostPolicy;
@@ -243,6 +244,11 @@ abstract class SyncEngine implements ChannelTable.Listener {
   /** Answers a stream that starts with {@code request}. */
   void serveLocalPeer(Channel channel, ObjectRequest request) {
     channel.close();
+  }
+
+  @Override
+  public void onOperatorDeletion(MachineId peer) {
+    durability.recordOperatorDeletion(peer);
   }
 
   @Override

@@ -215,6 +215,24 @@ public final class Durability {
     records.saveRecords();
   }
 
+  /** On a device: voids the confirmations of the hosts, if {@code peer} is one of them. */
+  public void recordOperatorDeletion(MachineId peer) {
+    if (!state.isHost()
+        && state.hasFounding()
+        && state.getMembership().isHost(peer)
+        && !record.getDeletingHostIdsList().contains(peer.bytes())) {
+      updateRecord(record.toBuilder().addDeletingHostIds(peer.bytes()).clearHandoverPosition());
+      records.saveRecords();
+    }
+  }
+
+  /** An operator's deletion is final, so only a move to another fleet ends this. */
+  public boolean isDeletedByOperator() {
+    return record.getDeletingHostIdsCount() > 0
+        && state.getMembership().getHosts().stream()
+            .anyMatch(host -> record.getDeletingHostIdsList().contains(host.id().bytes()));
+  }
+
   /** On a former member: records that no member needs a key from it. */
   public void recordKeysReleased() {
     if (!areKeysReleased()) {
@@ -289,7 +307,7 @@ public final class Durability {
         && state.getDetachedItems().countOwnCommits() == 0
         && getUnreplicatedEnd() == 0
         && !areHostsAwaitingSnapshot()
-        && !state.getOperatorDeletions().includesPresentHost(state)
+        && !isDeletedByOperator()
         && !hasUnreadableCommit()
         && !isKeyGrantOwed();
   }

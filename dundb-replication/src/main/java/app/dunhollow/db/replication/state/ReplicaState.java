@@ -55,7 +55,6 @@ public final class ReplicaState {
   private final DeletionProgress deletion;
   private final RollbackDetector rollbacks;
   private final EntryLog log;
-  private final OperatorDeletions operatorDeletions = new OperatorDeletions();
   private final SnapshotStore snapshots;
   private final CommitParts parts;
   private final @Nullable LogApplier applier;
@@ -130,10 +129,6 @@ public final class ReplicaState {
   /** Returns the size of the entries and snapshots of the log. */
   public long countLogBytes() {
     return log.countStoredCommitBytes() + log.getControlBytes() + snapshots.countLogItemBytes();
-  }
-
-  public OperatorDeletions getOperatorDeletions() {
-    return operatorDeletions;
   }
 
   /** Returns the machine under the key that it has in this group. */
