@@ -12,7 +12,7 @@ Only the chosen design was built. The others were rejected by the reasons given,
 | Question | Option | Verdict |
 | --- | --- | --- |
 | Who notices a change? | The best-ranked reachable owner | Polls need seconds to find a failed owner, and a returning one would post for every commit that its repair fetches. |
-| | **The host that gets the entries from a device** | It is alive by construction, and repairs cause nothing. Two hooks: `HeadReplica.tryHandle` and `LogReceiver`. |
+| | **The host that gets the entries from a device** | It is alive by construction, and repairs cause nothing. Three hooks: `HeadReplica.tryHandle`, `LogReceiver` and `SnapshotReceiver`. |
 | Who is connected? | Whoever has an open stream | A killed or frozen app keeps its session for seconds, which is exactly the case that push is for. |
 | | Whoever's cursor is at the log's end | Devices delay their positions, a watch stream has no cursor, and each owner has only its own. |
 | | **Whoever has sent any owner a packet since the change** | The transport's acknowledgement of the entry is that packet, so it costs no byte. It needs a wait of 250 ms. |
@@ -60,6 +60,5 @@ The load devices have no tokens, so that covers the surveys, but no wake or post
 ## Known gaps
 
 - A pending push is only in memory. Storing it would put a write on the commit path.
-- Commits that reach a host only inside a snapshot cause no push.
 - A device that acknowledges an entry and is killed before it has stored it is not woken until the next change.
 - Push is not in the simulator's fault mix. `PushTest` runs the production hosts in virtual time with directed faults.

@@ -5,6 +5,7 @@ import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
+import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.SnapshotSource;
@@ -41,6 +42,9 @@ final class VirtualDevice implements ReplicatedState {
   Invitation invitation;
   VirtualTransport transport;
 
+  /** Runs the tasks of the replica, but not of the transport, from the next {@link #start} on. */
+  Scheduler scheduler;
+
   private final VirtualFleet fleet;
   final Identity key;
   private final GroupStore store = new MemoryGroupStore();
@@ -49,6 +53,7 @@ final class VirtualDevice implements ReplicatedState {
     this.fleet = fleet;
     this.key = key;
     clock = new OffsetClock(fleet.scheduler);
+    scheduler = fleet.scheduler;
     this.groupId = groupId;
     start();
   }
@@ -198,7 +203,7 @@ final class VirtualDevice implements ReplicatedState {
   }
 
   private Environment createEnvironment() {
-    return new Environment(clock, fleet.random, fleet.scheduler);
+    return new Environment(clock, fleet.random, scheduler);
   }
 
   private void appendControl(ByteString record) {

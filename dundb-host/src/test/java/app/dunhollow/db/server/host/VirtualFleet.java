@@ -278,7 +278,7 @@ final class VirtualFleet {
     }
   }
 
-  private final class ProcessScheduler implements Scheduler {
+  final class ProcessScheduler implements Scheduler {
     boolean killed;
     long taskDelayMillis;
     private final Queue<Runnable> deferredTasks = new ArrayDeque<>();

@@ -94,6 +94,7 @@ public record SessionStarter(
     SnapshotReceiver snapshots =
         new SnapshotReceiver(
             state,
+            sessions,
             durability,
             fetchScheduler,
             quota,

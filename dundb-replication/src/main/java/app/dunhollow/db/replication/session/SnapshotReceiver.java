@@ -28,6 +28,7 @@ public final class SnapshotReceiver {
   private static final long MIN_REPRODUCED_BYTES = 128 * 1024;
 
   private final ReplicaState state;
+  private final SyncSessionTable sessions;
   private final Durability durability;
   private final FetchScheduler fetchScheduler;
   private final HostQuota quota;
@@ -42,6 +43,7 @@ public final class SnapshotReceiver {
 
   public SnapshotReceiver(
       ReplicaState state,
+      SyncSessionTable sessions,
       Durability durability,
       FetchScheduler fetchScheduler,
       HostQuota quota,
@@ -51,6 +53,7 @@ public final class SnapshotReceiver {
       CommitFilter filter,
       OrderedMessages messages) {
     this.state = state;
+    this.sessions = sessions;
     this.durability = durability;
     this.fetchScheduler = fetchScheduler;
     this.quota = quota;
@@ -248,6 +251,8 @@ public final class SnapshotReceiver {
         state.getSnapshots().deleteSnapshot(snapshot);
       }
       filter.refuseInvalidSnapshot(snapshot.getManifest());
+    } else if (!isAppended) {
+      sessions.recordEntries(channel.getPeer());
     }
     state.appendControls(controls);
     snapshot.getManifest().getFrontier().forEach(sender::markHeldByPeer);
