@@ -55,10 +55,14 @@ The load devices have no tokens, so that covers the surveys, but no wake or post
   was woken after 4.2 s. Counting such a session as 0 ms woke a connected device at 400 ms of round trip instead. The time from the handshake to the session's confirmation serves both.
 - Only the host at which a device has synced knew that. On real processes, killing that host delayed the next push to the end of the minute, which no test in virtual time had tried.
   A survey now assumes that the device may have synced until the failure or restart of any owner. That allows one extra push per failure; telling the token's host of each sync would cost a message per reconnect.
+- A sync was taken to open a stream. A frozen app that resumes syncs on its old session, and the host forgot that contact with the session, so the next push waited for the end of the minute.
+  The host now keeps a session's latest packet when it suspects it.
 - A deferral that keeps only its latest change is not enough: with a commit every 130 ms, a device at 1.8 s of round trip never has a contact after that change. It also keeps the first.
 
 ## Known gaps
 
 - A pending push is only in memory. Storing it would put a write on the commit path.
 - A device that acknowledges an entry and is killed before it has stored it is not woken until the next change.
+- A refill copies no tokens. If all three owners lose their disks in turn while a group does not change, its devices get no push until their weekly registration. On real processes, a sync in between did not help.
+- A contact on an old session is still lost if that session ends without a suspicion, as by a reset. The next push is then up to a minute late.
 - Push is not in the simulator's fault mix. `PushTest` runs the production hosts in virtual time with directed faults.

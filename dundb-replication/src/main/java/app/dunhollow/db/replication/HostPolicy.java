@@ -144,6 +144,9 @@ public interface HostPolicy {
   /** Reports that the log of a group has gained entries from {@code peer}. Must not block. */
   default void recordEntries(GroupId groupId, MachineId peer) {}
 
+  /** Records that {@code peer} has stopped answering on a stream. */
+  default void recordSuspicion(MachineId peer) {}
+
   /** Returns whether {@code host} has answered in the present epoch. */
   default boolean hasReached(MachineId host) {
     return true;

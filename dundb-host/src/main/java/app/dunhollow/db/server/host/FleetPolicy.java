@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +72,7 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   private final QuotaRefusals quotaRefusals;
   private volatile @Nullable WatchServer watchServer;
   private volatile BiConsumer<GroupId, MachineId> entryListener = (groupId, peer) -> {};
+  private volatile Consumer<MachineId> suspicionListener = peer -> {};
   private volatile BooleanSupplier hasManyGroups = () -> false;
   private volatile Optional<AttachmentService> attachments = Optional.empty();
 
@@ -113,6 +115,15 @@ final class FleetPolicy implements HostPolicy, AdmissionController.FleetState {
   @Override
   public void recordEntries(GroupId groupId, MachineId peer) {
     entryListener.accept(groupId, peer);
+  }
+
+  void setSuspicionListener(Consumer<MachineId> listener) {
+    suspicionListener = listener;
+  }
+
+  @Override
+  public void recordSuspicion(MachineId peer) {
+    suspicionListener.accept(peer);
   }
 
   void setAttachments(AttachmentService service) {

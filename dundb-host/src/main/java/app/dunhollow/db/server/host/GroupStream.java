@@ -109,8 +109,12 @@ final class GroupStream implements StreamListener {
   @Override
   public void onSuspicionChanged(boolean newSuspected) {
     queueEvent(
-        target -> target.onSuspicionChanged(newSuspected),
+        target -> {
+          reportSuspicion(newSuspected);
+          target.onSuspicionChanged(newSuspected);
+        },
         headSession -> {
+          reportSuspicion(newSuspected);
           suspected = newSuspected;
           if (suspected && !headSession.isJoining() && !stream.isResumable()) {
             group.closeSession(headSession);
@@ -118,6 +122,13 @@ final class GroupStream implements StreamListener {
             group.handleLivenessChange();
           }
         });
+  }
+
+  /** Must precede the closing of this stream, which can end the peer's session. */
+  private void reportSuspicion(boolean isSuspected) {
+    if (isSuspected) {
+      group.getPolicy().recordSuspicion(stream.getPeer());
+    }
   }
 
   @Override

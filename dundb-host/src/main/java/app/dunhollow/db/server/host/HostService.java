@@ -121,6 +121,7 @@ public final class HostService implements MeterBinder {
     policy.setWatchServer(watchServer);
     push = new PushService(machine, policy, new HostedSubscriptions(storage, groups, policy));
     policy.setEntryListener(push::recordEntries);
+    policy.setSuspicionListener(push::recordSuspicion);
     maintenance.startTasks(watchServer::handleDigestChange);
     machine.network().acceptStreams(this::acceptStream);
   }

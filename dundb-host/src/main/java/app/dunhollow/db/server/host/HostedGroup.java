@@ -116,6 +116,10 @@ final class HostedGroup implements ReplicaListener {
   }
 
   /** Its methods other than {@code getExecutor} need a task of {@link #executeWithEngine}. */
+  HostPolicy getPolicy() {
+    return policy;
+  }
+
   Replica getReplica() {
     return replica;
   }

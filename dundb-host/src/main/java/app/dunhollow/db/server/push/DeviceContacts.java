@@ -15,7 +15,7 @@ final class DeviceContacts {
   /** Longer than a wake can be deferred. */
   private static final long RETENTION_MILLIS = PushOutbox.MIN_INTERVAL_MILLIS + 10_000;
 
-  /** The times at which devices have opened a stream since {@code startMillis}, and before it. */
+  /** The contacts that were recorded since {@code startMillis}, and before it. */
   private record Generations(
       long startMillis, Map<MachineId, Long> current, Map<MachineId, Long> previous) {}
 
@@ -35,11 +35,22 @@ final class DeviceContacts {
   }
 
   void recordStream(MachineId device) {
+    recordContact(device, 0);
+  }
+
+  void recordLatestPacket(MachineId device) {
+    PeerLiveness liveness = machine.network().findLiveness(device);
+    if (liveness != null) {
+      recordContact(device, liveness.silenceMillis());
+    }
+  }
+
+  private void recordContact(MachineId device, long ageMillis) {
     long nowMillis = getNowMillis();
     if (nowMillis >= generations.startMillis() + RETENTION_MILLIS) {
       rotateGenerations(nowMillis);
     }
-    generations.current().put(device, nowMillis);
+    generations.current().merge(device, nowMillis - ageMillis, Math::max);
   }
 
   /** Returns the contacts of those devices of {@code subscriptions} that have had one. */
@@ -49,7 +60,7 @@ final class DeviceContacts {
     for (PushSubscription subscription : subscriptions) {
       MachineId device = new MachineId(subscription.getDeviceId());
       PushContact.Builder contact = PushContact.newBuilder().setDeviceId(device.bytes());
-      Long streamMillis = present.current().getOrDefault(device, present.previous().get(device));
+      Long contactMillis = present.current().getOrDefault(device, present.previous().get(device));
       PeerLiveness liveness = machine.network().findLiveness(device);
       if (liveness != null) {
         contacts.add(
@@ -57,8 +68,8 @@ final class DeviceContacts {
                 .setAgeMillis(liveness.silenceMillis())
                 .setRoundTripMillis((int) liveness.roundTripMillis())
                 .build());
-      } else if (streamMillis != null) {
-        contacts.add(contact.setAgeMillis(getNowMillis() - streamMillis).build());
+      } else if (contactMillis != null) {
+        contacts.add(contact.setAgeMillis(getNowMillis() - contactMillis).build());
       }
     }
     return contacts;

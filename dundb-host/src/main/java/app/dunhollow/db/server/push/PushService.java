@@ -61,6 +61,13 @@ public final class PushService implements MeterBinder {
     }
   }
 
+  /** Keeps the latest contact of {@code device}, whose session may end before the next survey. */
+  public void recordSuspicion(MachineId device) {
+    if (sender != null) {
+      contacts.recordLatestPacket(device);
+    }
+  }
+
   /** Records that this host has appended entries from {@code peer}. */
   public void recordEntries(GroupId groupId, MachineId peer) {
     Sender present = sender;

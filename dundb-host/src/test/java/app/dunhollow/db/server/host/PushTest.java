@@ -4,64 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
-import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.proto.PushQuery;
 import app.dunhollow.db.replication.proto.PushRequest;
 import app.dunhollow.db.replication.proto.PushResponse;
-import app.dunhollow.db.replication.proto.PushState;
 import app.dunhollow.db.replication.proto.PushSubscription;
 import app.dunhollow.db.replication.proto.PushWake;
 import app.dunhollow.db.replication.push.PushCall;
-import app.dunhollow.db.replication.push.PushRegistrar;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import app.dunhollow.db.server.proto.GroupAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Push through production hosts in virtual time. */
-class PushTest {
-  private static final String TOKEN = "token";
-  private static final long PUSH_TIMEOUT_MILLIS = 1_000;
-
-  private final VirtualFleet fleet = new VirtualFleet(5);
-  private final List<String> tokens = new ArrayList<>();
-  private final List<PushState> savedStates = new ArrayList<>();
-  private VirtualDevice writer;
-  private VirtualDevice phone;
-  private List<VirtualHost> owners;
-  private int writeCount;
-
-  @BeforeEach
-  void joinGroup() {
-    for (VirtualHost host : fleet.hosts) {
-      host.kill();
-      host.pushReceiver =
-          posted -> {
-            tokens.addAll(posted);
-            return CompletableFuture.completedFuture(null);
-          };
-      host.start();
-    }
-    writer = VirtualDevice.found(fleet, fleet.credential, "first");
-    writer.awaitReplicated();
-    phone = writer.startJoiner().awaitWritable();
-    owners = fleet.listOwners(writer.groupId);
-    registerToken(phone, TOKEN);
-    advanceTime(15_000);
-  }
-
+class PushTest extends PushFixture {
   @Test
   void commitFromTheHeadWakesAStoppedDeviceOnce() {
     stopDevice(phone);
@@ -85,77 +49,6 @@ class PushTest {
 
     assertThat(countEngineLoads()).isGreaterThan(loadCount);
     assertThat(tokens).containsExactly(TOKEN);
-  }
-
-  /** The hosts return to disks that lack commits, which the member has only in a snapshot. */
-  @Test
-  void commitsInsideASnapshotWakeAStoppedDevice() {
-    VirtualDevice member = writer.startJoiner().awaitWritable();
-    advanceTime(15_000);
-    stopDevice(member);
-    stopDevice(phone);
-    List<MemoryHostStorage> backups = owners.stream().map(owner -> owner.storage).toList();
-    owners.forEach(VirtualHost::restartEmpty);
-    for (int index = 0; index < 20; index++) {
-      String deletedText = index + "x".repeat(30_000);
-      writer.writeText(deletedText);
-      writer.texts.remove(deletedText);
-    }
-    writer.writeText("last");
-    advanceTime(120_000);
-    stopDevice(writer);
-    member.start();
-    advanceTime(20_000);
-    assertThat(member.texts).containsOnly("first", "last");
-    stopDevice(member);
-    owners.forEach(VirtualHost::kill);
-    for (int index = 0; index < owners.size(); index++) {
-      owners.get(index).storage = backups.get(index);
-      owners.get(index).start();
-    }
-    advanceTime(20_000);
-    assertThat(tokens).isEmpty();
-
-    member.start();
-    advanceTime(20_000);
-
-    assertThat(tokens).containsExactly(TOKEN);
-    stopDevice(member);
-    phone.start();
-    fleet.waitUntil(() -> phone.texts.contains("last"));
-  }
-
-  @Test
-  @ExpectedToFail("A host keeps its pending pushes only in memory")
-  void pendingPushSurvivesARestartOfTheHosts() {
-    stopDevice(phone);
-    writeText();
-    writer.awaitReplicated();
-
-    fleet.hosts.forEach(VirtualHost::kill);
-    fleet.hosts.forEach(VirtualHost::start);
-    advanceTime(180_000);
-
-    assertThat(tokens).contains(TOKEN);
-  }
-
-  @Test
-  @ExpectedToFail("The transport's acknowledgement counts as a sync, and precedes the storage")
-  void deviceThatIsKilledBeforeItStoresAnEntryIsWoken() {
-    VirtualFleet.ProcessScheduler replicaScheduler = fleet.new ProcessScheduler();
-    stopDevice(phone);
-    phone.scheduler = replicaScheduler;
-    phone.start();
-    advanceTime(15_000);
-    replicaScheduler.setPaused(true);
-    writeText();
-    advanceTime(PUSH_TIMEOUT_MILLIS);
-    assertThat(phone.texts).isNotEqualTo(writer.texts);
-
-    phone.transport.powerOff();
-    advanceTime(180_000);
-
-    assertThat(tokens).contains(TOKEN);
   }
 
   @Test
@@ -342,19 +235,6 @@ class PushTest {
     assertThat(readTokens(owners.get(0))).containsExactly(TOKEN);
   }
 
-  @Test
-  @ExpectedToFail("A refill copies no tokens; only a change of the group does")
-  void tokenSurvivesTheRefillOfEachOwnerInTurn() {
-    stopDevice(phone);
-    for (VirtualHost owner : owners) {
-      owner.restartEmpty();
-      fleet.awaitSettled(List.of(writer));
-    }
-    advanceTime(20_000);
-
-    writeAndExpect(TOKEN);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"", "replacement"})
   void ownerThatMissedAChangeOfTheTokenDoesNotPostTheOldOne(String token) {
@@ -523,53 +403,6 @@ class PushTest {
     return response.join().orElseThrow();
   }
 
-  private PushRegistrar registerToken(VirtualDevice device, String token) {
-    PushRegistrar registrar =
-        device == phone && !savedStates.isEmpty()
-            ? resumeRegistrar(device)
-            : createRegistrar(device, PushState.getDefaultInstance());
-    registrar.setToken(token);
-    fleet.waitUntil(registrar.whenRegistered()::isDone);
-    return registrar;
-  }
-
-  private PushRegistrar resumeRegistrar(VirtualDevice device) {
-    return createRegistrar(device, savedStates.get(savedStates.size() - 1));
-  }
-
-  private PushRegistrar createRegistrar(VirtualDevice device, PushState state) {
-    Machine machine = device.replica.getMachine();
-    PushRegistrar registrar =
-        new PushRegistrar(machine.environment(), state, Set.of(device.groupId), savedStates::add);
-    List<Endpoint> hosts = device.replica.getMembership().getHosts();
-    registrar.setGroup(device.groupId, machine, hosts);
-    return registrar;
-  }
-
-  private void writeText() {
-    writer.writeText("text " + writeCount++);
-  }
-
-  /** Writes, and takes exactly {@code expectedTokens} from the receiver within a second. */
-  private void writeAndExpect(String... expectedTokens) {
-    assertThat(tokens).as("Posts before the write").isEmpty();
-    writeText();
-    advanceTime(PUSH_TIMEOUT_MILLIS);
-    assertThat(tokens).containsExactly(expectedTokens);
-    tokens.clear();
-  }
-
-  private void syncPhone() {
-    phone.start();
-    fleet.waitUntil(() -> phone.texts.equals(writer.texts));
-    stopDevice(phone);
-  }
-
-  private void stopDevice(VirtualDevice device) {
-    device.stop();
-    advanceTime(200);
-  }
-
   private List<String> readTokens(VirtualHost host) {
     return new HostedSubscriptions(host.storage, null, null)
         .readSubscriptions(writer.groupId).stream().map(PushSubscription::getToken).toList();
@@ -579,9 +412,5 @@ class PushTest {
     return fleet.hosts.stream()
         .mapToDouble(host -> host.meters.get("dundb.engine.loads").functionCounter().count())
         .sum();
-  }
-
-  private void advanceTime(long millis) {
-    fleet.scheduler.advanceTime(millis);
   }
 }
