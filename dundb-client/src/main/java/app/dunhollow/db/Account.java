@@ -67,8 +67,8 @@ public interface Account {
   AccountStatus getStatus();
 
   /**
-   * Syncs the account, and returns the first status that is synced or neither joining nor active,
-   * or the present one after {@code timeout}.
+   * Syncs the account, and returns the first status that is synced, needs the key or is neither
+   * joining nor active, or the present one after {@code timeout}.
    */
   AccountStatus awaitSynced(Duration timeout);
 

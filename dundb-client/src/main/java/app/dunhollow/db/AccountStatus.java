@@ -24,6 +24,9 @@ public record AccountStatus(
     List<String> pendingGroupIds,
     List<String> uncoveredGroupIds,
     @Nullable SyncError lastError) {
+  /** The code of a {@link #lastError} that {@link Account#restore} on this device ends. */
+  public static final String KEY_REQUIRED = "ACCOUNT_KEY_REQUIRED";
+
   /** Copies the lists. */
   public AccountStatus {
     deviceIds = List.copyOf(deviceIds);

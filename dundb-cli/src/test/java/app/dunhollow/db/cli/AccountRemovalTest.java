@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import app.dunhollow.db.AccountState;
+import app.dunhollow.db.AccountStatus;
 import app.dunhollow.db.Device;
+import app.dunhollow.db.DeviceBuilder;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
@@ -13,9 +15,11 @@ import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.RecoverableGroup;
 import app.dunhollow.db.Role;
 import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.internal.files.DeviceKeys;
 import app.dunhollow.db.replication.invitation.AccountInvitations;
+import app.dunhollow.db.rig.cluster.Tasks;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +34,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
@@ -264,6 +269,83 @@ class AccountRemovalTest extends AccountFleet {
         .isEqualTo(GroupState.WRITABLE);
 
     waitUntil(() -> findFilesWithInvitation("recovered", created.recoveryKey()).isEmpty());
+  }
+
+  @Test
+  void groupThatOnlyTheRemovedPhoneHasIsPendingUntilARestore() {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    Device laptop = linkDevice("laptop", phone);
+    Group home = laptop.getGroups().get(0);
+    home.forget(true);
+    phone.close();
+
+    laptop.getAccount().removeDevice(phone.getId());
+
+    AccountStatus status = laptop.getAccount().awaitSynced(TIMEOUT);
+    assertThat(status.synced()).isFalse();
+    assertThat(status.pendingGroupIds()).containsExactly(home.getId());
+    assertThat(status.lastError().code()).isEqualTo(AccountStatus.KEY_REQUIRED);
+    assertThat(laptop.syncOnce(TIMEOUT)).isTrue();
+    laptop.getAccount().restore(key);
+    awaitSynced(laptop);
+    assertThat(listDeviceIds(laptop.getGroup(home.getId()))).containsExactly(laptop.getId());
+  }
+
+  @Test
+  void removedDeviceKeepsTheLastCopyOfAnotherMembersWrite() throws Exception {
+    UnaryOperator<DeviceBuilder> listen = builder -> builder.listen("127.0.0.1:0");
+    Device phone = openDevice("phone", listen);
+    String address = phone.getAddresses().get(0);
+    phone.getAccount().create();
+    Group home = phone.createGroup("Home", SCHEMA);
+    Device friend = openDevice("friend", listen);
+    Group shared = joinGroup(friend, home, Role.WRITER);
+    Device laptop = openDevice("laptop", listen);
+    laptop.getAccount().link(phone.getAccount().createLinkCode());
+    awaitSynced(laptop);
+    shared.awaitCaughtUp(TIMEOUT);
+    phone.close();
+    writeNote(shared, "last copy");
+    closeDevices();
+    openDevice("phone", builder -> builder.listen(address))
+        .getAccount()
+        .removeDevice(laptop.getId());
+
+    Device removed = openDevice("laptop", listen);
+    waitUntil(() -> removed.getAccount().getStatus().state() == AccountState.REMOVED);
+    waitUntil(
+        () ->
+            removed.getGroups().stream()
+                .allMatch(group -> group.getStatus().state() == GroupState.REMOVED));
+    removed.getAccount().awaitSynced(TIMEOUT);
+
+    assertThat(readNotes(removed.getGroup(home.getId()))).containsExactly("last copy");
+  }
+
+  @Test
+  void ofTwoConcurrentReplacementsOnlyTheOneInEffectReturnsAKey() {
+    Device phone = openDevice("phone");
+    String key = phone.getAccount().create();
+    writeNote(phone.createGroup("Home", SCHEMA), "first");
+    Device laptop = linkDevice("laptop", phone);
+
+    List<String> newKeys =
+        Tasks.mapInParallel(
+            2,
+            index -> {
+              try {
+                return (index == 0 ? phone : laptop).getAccount().replaceKey(key);
+              } catch (PermissionDeniedException | InvalidRequestException e) {
+                return "";
+              }
+            });
+
+    assertThat(newKeys).containsOnlyOnce("");
+    awaitSynced(phone);
+    awaitSynced(laptop);
+    assertThat(restoreDevice("restored", String.join("", newKeys)).getGroups()).hasSize(1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package app.dunhollow.db.internal;
 import app.dunhollow.db.Account;
 import app.dunhollow.db.AccountState;
 import app.dunhollow.db.AccountStatus;
+import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -112,6 +113,10 @@ final class DefaultAccount implements Account {
     }
     String newKey = callCommand(commands -> commands.replaceKey(presentKey));
     awaitResult(getRunner().whenSettled(), EFFECT_TIMEOUT);
+    SyncError error = getStatus().lastError();
+    if (error != null && error.code().equals(AccountStatus.KEY_REQUIRED)) {
+      runCommand(AccountCommands::checkReplacement);
+    }
     return newKey;
   }
 

@@ -248,7 +248,7 @@ public final class DefaultDevice implements Device {
     // The list of the groups waits for those that are still opening.
     AccountRunner runner = account.findRunner();
     CompletableFuture<?> accountSynced =
-        runner == null ? CompletableFuture.completedFuture(null) : runner.whenSyncedIfShared();
+        runner == null ? CompletableFuture.completedFuture(null) : runner.whenIdle();
     var unusedSync =
         accountSynced.whenCompleteAsync(
             (status, failure) -> awaitGroupsSynced(result), executors.background());

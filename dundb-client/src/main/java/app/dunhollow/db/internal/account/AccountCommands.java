@@ -11,6 +11,7 @@ import app.dunhollow.db.error.LimitExceededException;
 import app.dunhollow.db.error.NotFoundException;
 import app.dunhollow.db.error.NotYetSyncedException;
 import app.dunhollow.db.error.PermissionDeniedException;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.Machine;
 import app.dunhollow.db.replication.invitation.AccountInvitations;
 import app.dunhollow.db.replication.invitation.Invitation;
@@ -18,11 +19,13 @@ import app.dunhollow.db.replication.invitation.RecoveryKey;
 import app.dunhollow.db.replication.membership.AccountLinks;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.replication.membership.wire.AccountFile;
 import app.dunhollow.db.replication.membership.wire.DirectoryEntry;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.LoggerFactory;
 
 /**
  * The durable steps of the calls of {@link app.dunhollow.db.Account}. None waits for the network.
@@ -64,7 +67,7 @@ public final class AccountCommands {
       checkKey(key);
       groups.joinGroup(
           AccountInvitations.forDirectory(key, groups.findFleet()), /* startsPaused= */ false);
-      store.updateContent(file -> file.setEncryptedKey(encryptedKey));
+      store.updateContent(file -> file.setEncryptedKey(encryptedKey).clearProposedKey());
     } else {
       joinDirectory(AccountInvitations.forDirectory(key, groups.findFleet()), encryptedKey);
     }
@@ -113,10 +116,28 @@ public final class AccountCommands {
     String newKey =
         groups.callEngine(
             getDirectory().id, engine -> engine.getMembership().createRecoveryKey(key));
-    if (sync.getJoins().findAccountKey() == null) {
-      sync.getJoins().beginRestore(key, false);
+    try {
+      store.updateContent(
+          file -> file.setProposedKey(Invitation.parse(newKey).getKey().getId().bytes()));
+      if (sync.getJoins().findAccountKey() == null) {
+        sync.getJoins().beginRestore(key, false);
+      }
+    } catch (StorageException e) {
+      // The replacement is on disk, and the caller must get the only copy of its key.
+      LoggerFactory.getLogger(AccountCommands.class)
+          .warn("Cannot record the replacement of the account key", e);
     }
     return AccountInvitations.TextKind.ACCOUNT_KEY.encode(Invitation.parse(newKey));
+  }
+
+  /** Throws if a concurrent replacement has voided the result of {@link #replaceKey}. */
+  public void checkReplacement() {
+    Directory directory = sync.findDirectory();
+    if (directory != null && AccountReport.hasLostReplacement(store, directory)) {
+      store.updateContent(AccountFile.Builder::clearProposedKey);
+      throw new PermissionDeniedException(
+          "Another device has replaced the account key first; keep the key that it returned");
+    }
   }
 
   /** Unless {@code isOnline}, the removal does not wait for the groups to catch up. */

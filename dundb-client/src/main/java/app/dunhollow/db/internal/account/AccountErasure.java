@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.toList;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.internal.engine.GroupEngine;
+import app.dunhollow.db.replication.attachment.GroupAttachments;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -90,8 +92,9 @@ final class AccountErasure {
           groupId, replica -> replica.getGate().getLastJoinedPhase() == GateRecord.Phase.NONE);
     }
     return status != null
-        && status.unreplicatedCommitCount() == 0
         && isRemovedByOther(groupId)
+        && readReplica(groupId, replica -> replica.findForgetRefusal() == null)
+        && groups.callEngine(groupId, AccountErasure::hasNoPendingAttachment)
         && readReplica(
             groupId,
             replica -> {
@@ -112,6 +115,11 @@ final class AccountErasure {
             replica ->
                 replica.getGate().getPhase() == GateRecord.Phase.REMOVED
                     && replica.getGate().isRemovedByOther());
+  }
+
+  private static boolean hasNoPendingAttachment(GroupEngine engine) {
+    GroupAttachments attachments = engine.getAttachments().findActive();
+    return attachments == null || attachments.listPendingIds().isEmpty();
   }
 
   private static boolean hasNothingToSend(Replica replica) {

@@ -155,6 +155,13 @@ final class AccountJoins {
     return true;
   }
 
+  /** Returns whether the present restore has asked for {@code groupId} under each registration. */
+  boolean hasTriedAll(GroupId groupId, Directory directory) {
+    return accountKey != null
+        && listRestores(groupId, directory).stream()
+            .allMatch(invitation -> triedIds.contains(invitation.getId()));
+  }
+
   /** A restart or a reload has discarded the key of a join in progress. */
   private void supplyKey(GroupId groupId, Directory directory) {
     if (accountKey == null || hasKey(groupId)) {
@@ -166,11 +173,17 @@ final class AccountJoins {
           engine ->
               engine
                   .getMembership()
-                  .readReplica(replica -> replica.getGate().isJoiningWith(invitation)))) {
+                  .readReplica(
+                      replica -> isLatest(invitation, replica.getGate().getInvitations())))) {
         triedIds.add(invitation.getId());
         groups.joinGroup(invitation, /* startsPaused= */ false);
       }
     }
+  }
+
+  private static boolean isLatest(Invitation invitation, List<Invitation> redeemed) {
+    return !redeemed.isEmpty()
+        && redeemed.get(redeemed.size() - 1).getId().equals(invitation.getId());
   }
 
   private boolean hasKey(GroupId groupId) {
@@ -193,7 +206,9 @@ final class AccountJoins {
                 groupId,
                 () ->
                     AccountInvitations.forRegistration(
-                        entry.getDonors(), entry.getRegistrationId(), key))
+                        AccountInvitations.addHost(entry.getDonors(), directory.hosts),
+                        entry.getRegistrationId(),
+                        key))
             .ifPresent(
                 invitation ->
                     invitations.add(
@@ -219,7 +234,10 @@ final class AccountJoins {
             && !isForgotten(device.getLinkId())) {
           parseInvitation(
                   groupId,
-                  () -> AccountInvitations.forDirectLink(entry.getDonors(), device.getLinkId()))
+                  () ->
+                      AccountInvitations.forDirectLink(
+                          AccountInvitations.addHost(entry.getDonors(), directory.hosts),
+                          device.getLinkId()))
               .ifPresent(link -> invitations.add(0, link));
         }
       }

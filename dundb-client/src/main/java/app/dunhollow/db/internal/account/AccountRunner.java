@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toList;
 
 import app.dunhollow.db.AccountState;
 import app.dunhollow.db.AccountStatus;
+import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Cancellable;
@@ -144,20 +145,13 @@ public final class AccountRunner {
     return addWait(() -> !exchangeRequested.get() && isSettled());
   }
 
-  /** Like {@link #whenSynced}, but a sole device's directory needs no exchange. */
-  public CompletableFuture<AccountStatus> whenSyncedIfShared() {
-    AtomicBoolean hasRequested = new AtomicBoolean();
-    return addWait(
-        () -> {
-          if (sync.isShared() && !hasRequested.getAndSet(true)) {
-            exchangeRequested.set(true);
-            requestPass();
-          }
-          return !exchangeRequested.get() && isSettled();
-        });
+  /** Like {@link #whenSynced}, but does not wait for another device to link this one to a group. */
+  public CompletableFuture<AccountStatus> whenIdle() {
+    exchangeRequested.set(true);
+    return addWait(() -> !exchangeRequested.get() && (sync.isIdle() || isSettled()));
   }
 
-  /** Completes when the account is synced, or is neither joining nor active. */
+  /** Completes when the account is synced, needs its key, or is neither joining nor active. */
   public CompletableFuture<AccountStatus> whenSettled() {
     return addWait(this::isSettled);
   }
@@ -184,7 +178,9 @@ public final class AccountRunner {
 
   private boolean isSettled() {
     AccountStatus status = sync.getStatus();
+    SyncError error = status.lastError();
     return status.synced()
+        || (sync.isIdle() && error != null && error.code().equals(AccountStatus.KEY_REQUIRED))
         || (status.state() != AccountState.ACTIVE && status.state() != AccountState.JOINING);
   }
 

@@ -1,7 +1,6 @@
 package app.dunhollow.db.internal.account;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toList;
 
 import app.dunhollow.db.AccountState;
 import app.dunhollow.db.AccountStatus;
@@ -10,7 +9,6 @@ import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.SqlStatement;
 import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.crypto.Identity;
-import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.DunDbException;
@@ -55,6 +53,11 @@ public final class AccountSync {
   /** A pass opens dormant groups for this long, so that a call with a new key returns soon. */
   private static final long SLICE_MILLIS = 200;
 
+  /** A paused directory is synced at these times, since its hosts may have lost it. */
+  private static final long FIRST_REFRESH_DELAY_MILLIS = 30_000;
+
+  private static final long REFRESH_INTERVAL_MILLIS = 3_600_000;
+
   private static final long RETRY_DELAY_MILLIS = 5_000;
 
   /** A group that needs no update until one of these changes. */
@@ -80,6 +83,9 @@ public final class AccountSync {
   private long removalDeadlineMillis;
   private long nextPassMillis;
   private long sliceEndMillis;
+  private long firstErasureMillis = Long.MAX_VALUE;
+  private long refreshMillis;
+  private volatile boolean idle;
 
   public AccountSync(Machine machine, AccountGroups groups, AccountStore store) {
     this.machine = machine;
@@ -88,6 +94,7 @@ public final class AccountSync {
     priorities = new JoinPriorities(groups, machine.environment().clock());
     joins = new AccountJoins(machine, groups, store, priorities);
     removalDeadlineMillis = getNowMillis() + REMOVAL_DELAY_MILLIS;
+    refreshMillis = getNowMillis() + FIRST_REFRESH_DELAY_MILLIS;
   }
 
   static boolean isExcluded(GroupStatus status) {
@@ -158,6 +165,7 @@ public final class AccountSync {
   public long runPass() {
     nextPassMillis = Long.MAX_VALUE;
     failure = null;
+    idle = false;
     new AccountErasure(groups, store).eraseFormerDirectories();
     GroupId directoryId = store.findDirectoryId();
     if (directoryId != null) {
@@ -179,10 +187,9 @@ public final class AccountSync {
     return nextPassMillis;
   }
 
-  /** Returns whether another device can change the directory. Any thread. */
-  public boolean isShared() {
-    Directory present = directory;
-    return present == null || present.isShared();
+  /** Returns whether all that remains needs the user or another device. Any thread. */
+  public boolean isIdle() {
+    return idle;
   }
 
   AccountJoins getJoins() {
@@ -248,6 +255,11 @@ public final class AccountSync {
     if (erasure.detectRemoval()) {
       status = createStatus(AccountState.REMOVED, null);
       erasure.eraseGroups();
+      if (store.getContent().getErasableGroupIdsCount() > 0) {
+        // A peer's confirmation of a copy changes no status.
+        firstErasureMillis = Math.min(firstErasureMillis, getNowMillis());
+        schedulePass(2 * getNowMillis() - firstErasureMillis + 1_000);
+      }
       return status;
     }
     if (directoryStatus != null) {
@@ -267,6 +279,9 @@ public final class AccountSync {
   }
 
   private void updateAccount(GroupId directoryId) {
+    if (directoryPaused && getNowMillis() >= refreshMillis) {
+      requestExchange();
+    }
     // Each exchange is judged before the directory is read, so that the state includes its result.
     boolean hasExchanged = requestedExchange == null || requestedExchange.get().caughtUp();
     boolean caughtUp = requireNonNull(groups.findStatus(directoryId)).caughtUp();
@@ -312,17 +327,32 @@ public final class AccountSync {
     directory = updated;
     GroupStatus directoryStatus = requireNonNull(groups.findStatus(directoryId));
     directoryReplicated = !updated.hosted || directoryStatus.replicated();
-    boolean synced =
-        pendingGroups.isEmpty()
+    idle =
+        pendingGroups.stream().allMatch(groupId -> groups.findStatus(groupId) == null)
+            && failure == null
             && !removalsPending
             && !updated.hasPendingKey
             && requestedExchange == null
             && joins.findAccountKey() == null
             && (alone || directoryStatus.replicated());
-    status = describeAccount(updated, groupIds, pendingGroups, synced, directoryStatus.lastError());
-    // A sole device learns of a restore from its groups, whose changes it then writes to its rows.
+    AccountReport report = new AccountReport(machine, groups, store, updated);
+    status =
+        report.createStatus(
+            groupIds,
+            pendingGroups,
+            idle,
+            errors.values().stream()
+                .findFirst()
+                .orElse(failure != null ? failure : directoryStatus.lastError()));
+    updatePause(updated, removalsPending, caughtUp);
+  }
+
+  /**
+   * A sole device learns of a restore from its groups, whose changes it then writes to its rows.
+   */
+  private void updatePause(Directory present, boolean removalsPending, boolean caughtUp) {
     boolean needsPeers =
-        updated.isShared()
+        present.isShared()
             || removalsPending
             || requestedExchange != null
             || joins.findAccountKey() != null
@@ -330,7 +360,12 @@ public final class AccountSync {
             || !directoryReplicated
             || !status.uncoveredGroupIds().isEmpty();
     directoryPaused = !needsPeers && (directoryPaused || caughtUp);
-    groups.setPaused(directoryId, directoryPaused);
+    groups.setPaused(present.id, directoryPaused);
+    if (directoryPaused) {
+      schedulePass(refreshMillis);
+    } else {
+      refreshMillis = getNowMillis() + REFRESH_INTERVAL_MILLIS;
+    }
   }
 
   private Set<GroupId> updateJoins(Directory present) {
@@ -400,7 +435,11 @@ public final class AccountSync {
     boolean pending = false;
     if (isExcluded(groupStatus)) {
       directoryExchanges.remove(groupId);
-      statements.addAll(present.createUpdate(groupId, DirectoryEntry.getDefaultInstance()));
+      // A removal of this device alone says nothing about the others' registrations.
+      statements.addAll(
+          present.createDeletions(
+              groupId,
+              groupStatus.state() == GroupState.REJECTED && joins.hasTriedAll(groupId, present)));
       store.retainRemovals((device, other) -> !other.equals(groupId));
     } else if (present.listGroupIds().size() < Directory.MAX_GROUP_COUNT
         || present.listGroupIds().contains(groupId)
@@ -447,7 +486,7 @@ public final class AccountSync {
     if (update.hasAppended) {
       schedulePass(getNowMillis());
       unreplicatedGroups.add(groupId);
-    } else if (groupStatus.replicated() || update.alone) {
+    } else if (groupStatus.replicated() || update.soleWriter) {
       unreplicatedGroups.remove(groupId);
     }
     return update.pending || unreplicatedGroups.contains(groupId) || update.awaitsLevel;
@@ -506,38 +545,6 @@ public final class AccountSync {
       schedulePass(getNowMillis() + RETRY_DELAY_MILLIS);
       return true;
     }
-  }
-
-  private AccountStatus describeAccount(
-      Directory present,
-      List<GroupId> groupIds,
-      Set<GroupId> pendingGroups,
-      boolean synced,
-      @Nullable SyncError directoryError) {
-    Set<String> deviceIds = new LinkedHashSet<>();
-    present.listedDevices.forEach(device -> deviceIds.add(device.toString()));
-    List<String> uncoveredIds = new ArrayList<>();
-    for (GroupId groupId : groupIds) {
-      DirectoryEntry entry = present.getOwnEntry(groupId);
-      entry.getDevicesList().forEach(device -> deviceIds.add(Bytes.encodeText(device.getId())));
-      GroupStatus groupStatus = groups.findStatus(groupId);
-      if (groupStatus != null
-          && !groupStatus.state().isJoining()
-          && !isExcluded(groupStatus)
-          && !entry.getAccountKey().equals(present.accountKey.bytes())) {
-        uncoveredIds.add(groupId.toString());
-      }
-    }
-    SyncError error =
-        errors.values().stream().findFirst().orElse(failure != null ? failure : directoryError);
-    return new AccountStatus(
-        AccountState.ACTIVE,
-        present.hosted,
-        synced,
-        new ArrayList<>(deviceIds),
-        pendingGroups.stream().map(GroupId::toString).sorted().collect(toList()),
-        uncoveredIds,
-        error);
   }
 
   private void schedulePass(long monotonicMillis) {

@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal.account;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import app.dunhollow.db.Row;
@@ -9,6 +10,7 @@ import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.internal.engine.GroupEngine;
 import app.dunhollow.db.replication.engine.Replica;
 import app.dunhollow.db.replication.feature.FeatureSet;
@@ -27,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +55,7 @@ final class Directory {
   final Set<MachineId> replacedKeys;
   final boolean hasPendingKey;
   final boolean hosted;
+  final List<Endpoint> hosts;
   final boolean hasOpenCode;
 
   /** The confirmed devices of this device's member, and what each has announced. */
@@ -82,7 +86,8 @@ final class Directory {
     replacedKeys = AccountKeys.listReplacedRecoveryKeys(membership);
     hasPendingKey = AccountKeys.hasPendingRecoveryKey(membership);
     hasOpenCode = !new InvitationClosures(membership).listOpenInvitations().isEmpty();
-    hosted = !membership.getHosts().isEmpty();
+    hosts = membership.getHosts();
+    hosted = !hosts.isEmpty();
     knownDevices = new TreeSet<>(membership.listAdmittedDevices());
     redeemedIds =
         replica.getGate().getInvitations().stream().map(Invitation::getId).collect(toSet());
@@ -145,28 +150,37 @@ final class Directory {
    */
   List<SqlStatement> createUpdate(GroupId groupId, DirectoryEntry entry) {
     List<SqlStatement> statements = new ArrayList<>();
-    byte[] key = groupId.bytes().toByteArray();
-    boolean isEmpty = entry.equals(DirectoryEntry.getDefaultInstance());
-    if (!isEmpty && !entry.equals(getOwnEntry(groupId))) {
+    if (!entry.equals(getOwnEntry(groupId))) {
       statements.add(
           SqlStatement.of(
               "INSERT INTO entries VALUES (?, ?, ?) ON CONFLICT (group_id, device_id) DO UPDATE SET entry = excluded.entry",
-              key,
+              groupId.bytes().toByteArray(),
               self.bytes().toByteArray(),
               entry.toByteArray()));
     }
-    for (MachineId author : getEntries(groupId).keySet()) {
-      if (author.equals(self)
-          ? isEmpty
-          : removedDevices.contains(author) && !entry.getRegistrationId().isEmpty()) {
-        statements.add(
-            SqlStatement.of(
-                "DELETE FROM entries WHERE group_id = ? AND device_id = ?",
-                key,
-                author.bytes().toByteArray()));
-      }
+    if (!entry.getRegistrationId().isEmpty()) {
+      statements.addAll(createDeletions(groupId, removedDevices::contains));
     }
     return statements;
+  }
+
+  /** Deletes this device's row, and with {@code includesRemoved} those of the removed devices. */
+  List<SqlStatement> createDeletions(GroupId groupId, boolean includesRemoved) {
+    return createDeletions(
+        groupId,
+        author -> author.equals(self) || (includesRemoved && removedDevices.contains(author)));
+  }
+
+  private List<SqlStatement> createDeletions(GroupId groupId, Predicate<MachineId> filter) {
+    return getEntries(groupId).keySet().stream()
+        .filter(filter)
+        .map(
+            author ->
+                SqlStatement.of(
+                    "DELETE FROM entries WHERE group_id = ? AND device_id = ?",
+                    groupId.bytes().toByteArray(),
+                    author.bytes().toByteArray()))
+        .collect(toList());
   }
 
   private void addRow(Row row) {

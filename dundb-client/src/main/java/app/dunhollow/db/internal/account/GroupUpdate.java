@@ -52,7 +52,10 @@ final class GroupUpdate {
   boolean pending;
 
   /** No other machine has the group, so it is never caught up or replicated. */
-  final boolean alone;
+  private final boolean alone;
+
+  /** The group has no host and no other writer, so it is never replicated. */
+  final boolean soleWriter;
 
   /** The group's level is about to rise, which this device's registration needs. */
   final boolean awaitsLevel;
@@ -74,6 +77,12 @@ final class GroupUpdate {
     membership = replica.getMembership();
     environment = replica.getMachine().environment();
     alone = membership.getHosts().isEmpty() && membership.getDevices().size() == 1;
+    soleWriter =
+        membership.getHosts().isEmpty()
+            && membership.getDevices().stream()
+                .noneMatch(
+                    device ->
+                        !device.id().equals(replica.getId()) && membership.isWriter(device.id()));
     FeatureLevelStatus level = replica.getStatus().featureLevel();
     awaitsLevel =
         level.level() < AccountKeys.LEVEL

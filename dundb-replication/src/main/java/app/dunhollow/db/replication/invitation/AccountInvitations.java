@@ -64,19 +64,29 @@ public final class AccountInvitations {
    * replaced.
    */
   public static Invitation forDirectory(Invitation accountKey, @Nullable HostList fleet) {
-    Invitation donors = accountKey.withoutSecret();
-    List<Endpoint> hosts = accountKey.listHosts();
-    if (fleet != null && !hosts.isEmpty()) {
-      List<Endpoint> endpoints = new ArrayList<>(fleet.selectHosts(accountKey.getGroupId()));
-      endpoints.removeAll(hosts);
-      if (!endpoints.isEmpty()) {
-        endpoints.subList(1, endpoints.size()).clear();
-        endpoints.addAll(0, hosts);
-        donors = new Invitation(accountKey.getGroupId(), Invitation.NO_SECRET, endpoints, 0);
-      }
-    }
-    JoinTicket ticket = createTicket(donors.encode(), accountKey.getId());
+    String text =
+        addHost(
+            accountKey.withoutSecret().encode(),
+            fleet == null ? List.of() : fleet.selectHosts(accountKey.getGroupId()));
+    Invitation donors = Invitation.parse(text);
+    JoinTicket ticket = createTicket(text, accountKey.getId());
     return donors.withTicket(ticket.toBuilder().setRecovery(true).build(), accountKey);
+  }
+
+  /**
+   * Returns hosted {@code donors} with one of {@code presentHosts} in their author's place. Any
+   * host of a fleet names a group's present owners.
+   */
+  public static String addHost(String donors, List<Endpoint> presentHosts) {
+    Invitation parsed = Invitation.parse(donors);
+    List<Endpoint> hosts = new ArrayList<>(parsed.listHosts());
+    Endpoint added =
+        presentHosts.stream().filter(host -> !hosts.contains(host)).findFirst().orElse(null);
+    if (hosts.isEmpty() || added == null) {
+      return donors;
+    }
+    hosts.add(added);
+    return InvitationCodec.encode(parsed.getGroupId(), Invitation.NO_SECRET, hosts, 0);
   }
 
   /** Returns the invitation of the registration {@code registrationId} of {@code accountKey}. */
