@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -112,6 +113,30 @@ class AttachmentsTest {
     founder.removeMember(holder.getStatus().memberId());
     assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
     assertThat(next.getAttachments().getStatus(reference).localBytes()).isEqualTo(PHOTO.length);
+  }
+
+  @Test
+  void copyOfAPurgedReferenceIsReplicatedOnceEveryWriterHasAnswered() throws Exception {
+    Group second = devices.joinGroup("second", founder.createInvitation());
+    Group third = devices.joinGroup("third", founder.createInvitation());
+    String reference = addPhoto(founder, PHOTO);
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    founder.execute("DELETE FROM photos");
+    Instant start = Instant.now();
+    founder.purge();
+    for (Group group : List.of(founder, second, third)) {
+      Instant erasedBefore;
+      do {
+        Thread.sleep(20);
+        erasedBefore = group.getStorage().erasedBefore();
+      } while (erasedBefore == null || !erasedBefore.isAfter(start));
+    }
+
+    third.execute("INSERT INTO photos VALUES ('late', ?)", reference);
+
+    assertThat(third.whenReplicated()).succeedsWithin(TIMEOUT);
+    assertThatThrownBy(() -> readAll(third, reference))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_ERASED);
   }
 
   @Test

@@ -27,8 +27,10 @@ public interface HostGroups {
    * What the store says about a group, without loading it.
    *
    * @param isErased whether its deletion is final
+   * @param isBlocked whether the operator refuses its devices
    */
-  record StoredState(AttachmentSweep sweep, long sweptAtMillis, boolean isErased) {}
+  record StoredState(
+      AttachmentSweep sweep, long sweptAtMillis, boolean isErased, boolean isBlocked) {}
 
   /**
    * Passes the result to {@code callback} on the group's executor, so that must not block.

@@ -124,10 +124,13 @@ final class HostedAttachments implements ServingPolicy {
         && senders.values().stream().allMatch(AttachmentSender::isIdle);
   }
 
-  /** Carries out the group's final deletion, or else its latest sweep. */
+  /** Carries out the group's block, and its final deletion or else its latest sweep. */
   void applyStoredState() {
     HostGroups.StoredState state = service.getGroups().readState(context.groupId());
     erased = state.isErased();
+    if (state.isBlocked()) {
+      server.closeStreams(peer -> !service.getGroups().isFleetHost(peer));
+    }
     if (erased && !index.isEmpty()) {
       server.closeStreams(peer -> true);
       if (mover != null) {

@@ -70,6 +70,7 @@ record AttachmentAccess(HostedGroups groups, FleetPolicy policy, HostStorage sto
   @Override
   public StoredState readState(GroupId groupId) {
     RecordStore store = new RecordStore(storage.getStore(groupId));
+    boolean isBlocked = policy.getOrders().findRefusal(groupId) != null;
     try {
       CheckpointState checkpoints =
           store.getMessageOrEmpty(RecordType.CHECKPOINTS.createKey(), CheckpointState.parser());
@@ -77,9 +78,10 @@ record AttachmentAccess(HostedGroups groups, FleetPolicy policy, HostStorage sto
           checkpoints.getAttachmentSweep(),
           checkpoints.getErasedAtMillis(),
           policy.getOrders().isDeleted(groupId)
-              || new DeletionProgress(store).getStage() == DeletionState.Stage.ERASED);
+              || new DeletionProgress(store).getStage() == DeletionState.Stage.ERASED,
+          isBlocked);
     } catch (CorruptRecordException e) {
-      return new StoredState(AttachmentSweep.getDefaultInstance(), 0, false);
+      return new StoredState(AttachmentSweep.getDefaultInstance(), 0, false, isBlocked);
     }
   }
 

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.ErrorCode;
+import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +71,14 @@ class BucketAttachmentsTest {
     Group joiner = fleet.joinGroup("joiner", founder, builder -> builder.attachmentCacheBytes(0));
     assertThat(readAll(joiner, deleted)).hasSize(10);
 
+    // As if a host had lost its disk directly after an upload.
+    String deletedKey =
+        bucket.listKeys("").stream()
+            .filter(key -> key.contains("/0000000a"))
+            .findAny()
+            .orElseThrow();
+    bucket.putObject(
+        deletedKey.replaceFirst("\\..*", ".2"), 1, () -> new ByteArrayInputStream(new byte[1]));
     founder.execute("DELETE FROM photos WHERE id = 'deleted'");
     purgeAndWait(founder);
     assertThat(bucket.listKeys("")).hasSize(1);

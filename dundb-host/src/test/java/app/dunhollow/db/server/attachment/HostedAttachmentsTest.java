@@ -178,6 +178,26 @@ class HostedAttachmentsTest {
   }
 
   @Test
+  void erasureForTheQuotaKeepsADeletedAttachmentForItsRetentionPeriod() throws Exception {
+    fleet.setQuotaBytes(1_000_000);
+    Group founder = fleet.foundGroup();
+    addPhoto(founder, "a", createContent(1_000));
+    waitUntil(() -> fleet.countHostCopies() == 3);
+    founder.execute("DELETE FROM photos");
+    founder.execute("CREATE TABLE notes (id TEXT PRIMARY KEY, body BLOB)");
+
+    for (int index = 0; index < 8; index++) {
+      founder.execute(
+          "INSERT OR REPLACE INTO notes VALUES ('a', ?)", (Object) createContent(100_000 + index));
+      waitUntilReplicated(founder);
+    }
+
+    waitUntil(() -> founder.getStorage().hostedBytes() < 500_000);
+    Thread.sleep(500);
+    assertThat(fleet.countHostCopies()).isEqualTo(3);
+  }
+
+  @Test
   void removedMemberCannotFetchAndItsAttachmentsStay() throws Exception {
     Group founder = fleet.foundGroup();
     Group member = fleet.joinGroup("member", founder, builder -> builder);

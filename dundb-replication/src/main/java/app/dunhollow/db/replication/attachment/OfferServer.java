@@ -200,7 +200,7 @@ final class OfferServer implements AttachmentChannel.Handler {
             + totalBytes
             + " bytes on the host, and its rows leave "
             + Math.max(0, permission.quotaBytes())
-            + " bytes of the quota"
+            + " bytes of the quota. Deleted ones count until a purge, or the end of the retention period"
         : null;
   }
 

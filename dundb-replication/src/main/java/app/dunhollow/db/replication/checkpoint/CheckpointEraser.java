@@ -85,6 +85,7 @@ final class CheckpointEraser {
     }
     long reviewDelayMillis = Long.MAX_VALUE;
     PendingCheckpoint due = null;
+    boolean early = false;
     for (PendingCheckpoint pending : checkpoints.listPending()) {
       if (rules.isCertified(pending)) {
         StoredSnapshot snapshot =
@@ -95,6 +96,7 @@ final class CheckpointEraser {
         if (snapshot != null
             && (remainingMillis <= 0 || (due == null && quota.needsEarlyCheckpoint()))) {
           due = pending;
+          early = remainingMillis > 0;
         }
         reviewDelayMillis =
             Math.min(
@@ -108,7 +110,7 @@ final class CheckpointEraser {
       }
     }
     if (due != null && possible && rules.isUpToDate()) {
-      beginErasure(due);
+      beginErasure(due, early);
     }
     scheduleReview(reviewDelayMillis);
   }
@@ -154,7 +156,11 @@ final class CheckpointEraser {
     }
   }
 
-  private void beginErasure(PendingCheckpoint pending) {
+  /**
+   * @param early whether the quota ends the retention period, which attachments must still get,
+   *     since an offline edit can refer to one that no device has
+   */
+  private void beginErasure(PendingCheckpoint pending, boolean early) {
     StoredSnapshot snapshot = requireNonNull(rules.findAccepted(pending));
     ByteString id = CheckpointStore.getId(pending);
     if (!rules.computeCoverage(snapshot).containsErasedEntries()) {
@@ -176,7 +182,10 @@ final class CheckpointEraser {
         checkpoints.getRecord().toBuilder()
             .clearPending()
             .addAllPending(all.subList(index + 1, all.size()))
-            .setErasing(pending.getProposal().toBuilder().setBuiltAtMillis(builtAtMillis))
+            .setErasing(
+                pending.getProposal().toBuilder()
+                    .setBuiltAtMillis(builtAtMillis)
+                    .setOmitsAttachments(early || pending.getProposal().getOmitsAttachments()))
             .setPurging(purging));
     position = 0;
   }

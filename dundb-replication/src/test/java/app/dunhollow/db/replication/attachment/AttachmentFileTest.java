@@ -138,6 +138,18 @@ class AttachmentFileTest {
         .containsExactly(id + ".claim-fffffffffffffff9-5", id + ".erased");
   }
 
+  @Test
+  void cacheEvictsAnUnfinishedDownloadButNoClaimedUpload() {
+    AttachmentIndex target = new AttachmentIndex(createDisk().getDirectory(GROUP));
+    copySegments(target, 0);
+
+    assertThat(AttachmentCache.isEvictable(target.getEntry(id))).isTrue();
+    assertThat(
+            AttachmentCache.isEvictable(
+                target.getEntry(id).withClaims(List.of(AttachmentEntry.createClaim(7, 1)))))
+        .isFalse();
+  }
+
   private String listMissing(AttachmentIndex index) {
     try (AttachmentFile file = index.openFile(id)) {
       return file.listMissing().toString();

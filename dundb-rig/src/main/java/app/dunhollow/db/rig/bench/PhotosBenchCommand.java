@@ -112,6 +112,7 @@ final class PhotosBenchCommand implements Callable<Integer> {
     for (int index = 0; index < joiners.size(); index++) {
       EmulatedDevice joiner = joiners.get(index);
       String groupId = groupIds.get(index % 2);
+      joiner.machine().resetCounters();
       long startNanos = System.nanoTime();
       joiner.joinAndAwaitWritable(invitations.get(index % 2), EmulatedDevice.SETUP_TIMEOUT);
       joiner
@@ -123,6 +124,9 @@ final class PhotosBenchCommand implements Callable<Integer> {
         addSample(
             index % 2 == 0 ? "join with photos, s" : "join without, s",
             (System.nanoTime() - startNanos) / 1e9);
+        addSample(
+            index % 2 == 0 ? "join with photos, KB" : "join without, KB",
+            joiner.machine().getReceivedByteCount() / 1e3);
       }
       if (index % 2 == 0 && (timed ? index - warmUpCount < 2 * readCount : index < 6)) {
         Added photo = photos.get(random.nextInt(photos.size()));
