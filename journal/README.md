@@ -23,7 +23,6 @@ decision: the options that were tried, their numbers, and what failed.
 - [Reusable snapshot chunks: cut by the time of insertion](snapshot-partitions.md)
 - [Invitations and catch-up on reusable snapshots](snapshot-transfer.md)
 - [Compaction: verified checkpoints in a log that keeps its positions](compaction.md)
-- [Attachments: files outside the log, erased by claims](attachments.md)
 - [Could the frontier replace tombstones?](tombstones.md)
 - [Finding a writer that the invitation does not name](writer-lookup.md)
 - [A classroom joins a founder on a slow uplink](founder-redirects.md)

@@ -45,6 +45,7 @@ public final class AttachmentService implements MeterBinder {
   private final @Nullable ObjectBucket bucket;
   private final Scheduler scheduler;
   private final AttachmentRepair repair;
+  private final long startMillis;
   private final Map<GroupId, Slot> slots = new HashMap<>();
 
   /** The executor of a group, whose first task loads it. */
@@ -68,6 +69,7 @@ public final class AttachmentService implements MeterBinder {
     this.disk = disk;
     this.bucket = bucket;
     this.scheduler = scheduler;
+    startMillis = machine.environment().clock().getMonotonicMillis();
     repair = new AttachmentRepair(this, new SerialExecutor(scheduler));
   }
 
@@ -94,6 +96,11 @@ public final class AttachmentService implements MeterBinder {
         && groups.getHostList().containsHost(stream.getPeer())) {
       repair.answerDigests(stream, opening.getDigests());
     } else {
+      if (opening != null && opening.hasUptimeMillis()) {
+        long uptimeMillis = machine.environment().clock().getMonotonicMillis() - startMillis;
+        stream.sendMessage(
+            AttachmentMessage.newBuilder().setUptimeMillis(uptimeMillis).build().toByteString());
+      }
       stream.close();
     }
     return Channel.createIgnoringListener();

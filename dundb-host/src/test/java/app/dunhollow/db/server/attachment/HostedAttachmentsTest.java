@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +136,22 @@ class HostedAttachmentsTest {
     assertThat(fleet.listContentFiles("host-3")).hasSize(1);
     assertThat(readAll(fleet.joinGroup("joiner", founder, builder -> builder), reference))
         .isEqualTo(PHOTO);
+  }
+
+  @Test
+  void authorUploadsAgainIfAllHostsKeptTheRowsButLostTheFiles() throws Exception {
+    Group founder = fleet.foundGroup();
+    addPhoto(founder, "a", PHOTO);
+    waitUntil(() -> fleet.countHostCopies() == 3);
+    waitUntilReplicated(founder);
+
+    IntStream.range(0, 3).forEach(fleet::stopHost);
+    for (int index = 0; index < 3; index++) {
+      Directories.deleteTree(fleet.getDirectory("host-" + index).resolve("attachments"));
+    }
+    IntStream.range(0, 3).forEach(fleet::startHost);
+
+    waitUntil(() -> fleet.countHostCopies() == 3);
   }
 
   @Test

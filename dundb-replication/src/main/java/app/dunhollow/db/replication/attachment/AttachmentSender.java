@@ -69,11 +69,17 @@ public final class AttachmentSender implements AttachmentChannel.Handler {
   private final Map<AttachmentId, Offer> openOffers = new LinkedHashMap<>();
   private @Nullable AttachmentChannel channel;
   private boolean flushQueued;
+  private boolean withholdsContent;
 
   public AttachmentSender(AttachmentContext context, Endpoint peer, Observer observer) {
     this.context = context;
     this.peer = peer;
     this.observer = observer;
+  }
+
+  /** Makes the offers only ask for their outcomes. */
+  void withholdContent() {
+    withholdsContent = true;
   }
 
   public Endpoint getPeer() {
@@ -235,7 +241,7 @@ public final class AttachmentSender implements AttachmentChannel.Handler {
     return AttachmentOffer.newBuilder()
         .setId(entry.id().bytes())
         .addAllClaims(entry.listClaims())
-        .setHasContent(entry.isAvailable())
+        .setHasContent(entry.isAvailable() && !withholdsContent)
         .setErased(entry.hasMarker(AttachmentEntry.ERASED))
         .setGarbage(context.sweepRule().get().isGarbage(entry))
         .setGeneration(entry.listNumbers(AttachmentEntry.OBJECT).stream().findFirst().orElse(0L))

@@ -66,6 +66,7 @@ public final class GroupAttachments {
   private final AttachmentCache cache;
   private final Owner owner;
   private final AttachmentUploader uploader;
+  private final HolderVerifier verifier;
   private final AttachmentFetcher fetcher;
   private final AttachmentServer server;
   private final Set<AttachmentId> pendingIds = new ConcurrentSkipListSet<>();
@@ -101,6 +102,7 @@ public final class GroupAttachments {
             environment.clock(),
             () -> requireNonNull(view).network());
     uploader = new AttachmentUploader(context, this);
+    verifier = new HolderVerifier(context, this);
     fetcher = new AttachmentFetcher(context, new Sources());
     server = new AttachmentServer(context, new Serving());
     index.setListener(this::handleEntryChange);
@@ -256,6 +258,7 @@ public final class GroupAttachments {
         .execute(
             () -> {
               uploader.close();
+              verifier.close();
               server.close();
             });
   }
@@ -388,6 +391,13 @@ public final class GroupAttachments {
     }
     if (previous == null || !previous.connected().containsAll(present.connected())) {
       uploader.retryNow();
+    }
+    if (present.connected().stream()
+        .anyMatch(
+            peer ->
+                present.isHost(peer)
+                    && (previous == null || !previous.connected().contains(peer)))) {
+      verifier.startVerification();
     }
     appliedView = present;
     viewWaiters.forEach(Runnable::run);
