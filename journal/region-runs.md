@@ -165,3 +165,14 @@ That probably explains the unfinished operations at the peak, and it spares the 
 
 **A lost zone cost the other zones their connections.** Within 2 s a surviving host told every session that an owner was unreachable, which made those devices dial. It then dropped 29,000 packets a second,
 and its own connections fell from 45,800 to 11,800 in 6 s. So the whole region reconnected, not a third of it. That host refused 30,000 dials a second, and served 2,000.
+
+### With kept sessions and paced routes, on smaller generators: a failed run
+
+Commit 14bafb0b with the five host commits that followed it, on EPYC 7003. To have more descriptors I used 34 generators of 4 cores instead of 16 of 8. One was again too slow in its setup, and was left out.
+
+**The fleet collapsed when the zone was cut off, and never recovered:** 60-95% of all operations stayed unfinished for seven minutes. No replicated write of the 388,000 groups was lost.
+This time the surviving hosts kept their connections, and had no waiting work. Each accepted 5,000 to 8,000 streams a second, ten times the normal rate, while one generator held 23,000 dials and 4,200 sessions.
+Only 270,000 of the hosts' 650,000 packets a second reached a flow that was still open.
+
+I changed two things at once, which was a mistake. The generators had turns of 2 to 5 s, so they may have abandoned each handshake before they read its answer. Or the new dial has a fault that sustains itself.
+**The next question** is which: the same events, with 28 generators of 8 cores.
