@@ -315,6 +315,41 @@ class NamedMigrationTest extends TwoDeviceFixture {
     assertMigratedRows("SELECT name FROM tags", "[]");
   }
 
+  /** D deletes the source row, N clears its tag, I inserts its key again, and M migrates. */
+  @ParameterizedTest
+  @CsvSource({
+    "DMI, 0",
+    "DMID, 0",
+    "DMIDI, 0",
+    "DMG, 0",
+    "NMDI, 0",
+    "NMR, 0",
+    "NMDID, 0",
+    "MDI, 1",
+    "MR, 1",
+    "MDID, 1",
+    "MDIDI, 1",
+    "MDG, 1"
+  })
+  void outdatedRunAddsNoRowForAKeyThatWasInsertedAgain(String steps, int expectedCount) {
+    String insert = "INTO tasks (id, tag) VALUES ('cat', 'new')";
+    for (int index = 0; index < steps.length(); index++) {
+      clock.wallMillis += 1000;
+      switch (steps.charAt(index)) {
+        case 'D' -> first.execute("DELETE FROM tasks");
+        case 'N' -> first.execute("UPDATE tasks SET tag = NULL");
+        case 'I' -> first.execute("INSERT " + insert);
+        case 'G' -> first.execute("INSERT OR IGNORE " + insert);
+        case 'R' -> first.execute("DELETE FROM tasks", "INSERT " + insert);
+        default -> first.migrate("2", COPY_TAGS);
+      }
+    }
+    second.migrate("2", COPY_TAGS);
+    TestSnapshot.build(first, 100).installInto(second);
+
+    assertMigratedRows("SELECT count(*) FROM tags", "[[" + expectedCount + "]]");
+  }
+
   @Test
   void deletedResultDoesNotReturn() {
     first.migrate("2", COPY_TAGS);

@@ -228,6 +228,9 @@ final class PendingRow {
           column -> observer == null ? Set.of() : observer.listCounterSources(column),
           cells);
     }
+    if (observer != null && kind != Base.Kind.NONE) {
+      observer.carryKeptResults(held, base, values, cells);
+    }
     table.getAliases().addAliasCells(cells);
     if (kind == Base.Kind.NONE) {
       insertAuthor = held.base().version().author();
@@ -243,13 +246,18 @@ final class PendingRow {
     row = Collections.emptyList();
     RowUpdate update =
         RowUpdate.forChange(table.getId(), key, held, change).withAmounts(new HashMap<>(amounts));
-    return insertAuthor != null
-            && !insertAuthor.equals(version.author())
-            && repeatsRowsOf.test(insertAuthor)
-            && held.cells().values().stream()
-                .noneMatch(cell -> cell.version().author().equals(version.author()))
+    return needsRepetition(held, version.author(), repeatsRowsOf)
         ? update.withRepeatedState(merged)
         : update;
+  }
+
+  /** Returns whether this is the first update by {@code author} of a row that it must repeat. */
+  private boolean needsRepetition(
+      RowState held, MachineId author, Predicate<MachineId> repeatsRowsOf) {
+    return insertAuthor != null
+        && !insertAuthor.equals(author)
+        && repeatsRowsOf.test(insertAuthor)
+        && held.cells().values().stream().noneMatch(cell -> cell.version().author().equals(author));
   }
 
   /** Whoever seals an assigned value as lost may have discarded the increments of its column. */

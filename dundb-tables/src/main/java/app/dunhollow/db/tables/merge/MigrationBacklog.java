@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.merge;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
@@ -367,6 +368,16 @@ public final class MigrationBacklog {
           && incomingMark != null
           && (mark.version().salt() != incomingMark.version().salt()
               || (incomingMark.value() instanceof Long skipped && (skipped & outputBit) != 0));
+    }
+
+    /** See {@link KeptResults#carryList}. */
+    public void carryKeptResults(
+        RowState held, Base base, Map<String, @Nullable Object> values, Map<String, Cell> cells) {
+      for (RowRule rule : rules.values()) {
+        if (rule.kind() == ParsedStatement.Kind.INSERT && !rule.isDistinct()) {
+          KeptResults.carryList(rule, held, base, values, cells);
+        }
+      }
     }
 
     /** See {@link NamedMigrations#listCounterSources}. */

@@ -7,10 +7,10 @@ import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.id.Uuids;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.tables.Limits;
+import app.dunhollow.db.tables.merge.KeptResults;
 import app.dunhollow.db.tables.merge.RowUpdate;
 import app.dunhollow.db.tables.merge.RuleInputs;
 import app.dunhollow.db.tables.row.Base;
-import app.dunhollow.db.tables.row.BinaryReader;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.MigrationStage;
@@ -26,7 +26,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,9 +88,11 @@ final class TableResults {
     outdatedKeys.addAll(RuleInputs.listTargetKeys(inputs.getMark()));
     if (!isPending && !inputs.hasOnlyEarlierInputs()) {
       outdatedKeys.removeAll(RuleInputs.listTargetKeys(inputs.getMark()));
-      return inputs.getMark() == null && !inputs.isEarlier(state.base().version())
-          ? List.of()
-          : listDeletes(sourceKey, outdatedKeys);
+      Set<ByteString> deletedKeys =
+          inputs.getMark() == null && !inputs.isEarlier(state.base().version())
+              ? KeptResults.findOmittedKeys(rule, state, outdatedKeys)
+              : outdatedKeys;
+      return deletedKeys == null ? List.of() : listDeletes(sourceKey, deletedKeys);
     }
     Map<ByteString, Map<String, @Nullable Object>> results = evaluateRow(sourceKey, state);
     outdatedKeys.removeAll(results.keySet());
@@ -115,7 +116,7 @@ final class TableResults {
           Map<String, Cell> cells = new LinkedHashMap<>();
           if (!rule.isDistinct() && (base.hasRow() || isOwnResult(held))) {
             keys.writeBytes(key);
-            values.put(markColumnId, hashKey(sourceKey));
+            values.put(markColumnId, KeptResults.hashKey(sourceKey));
             values.forEach(
                 (storedId, value) -> {
                   if (base.hasRow()
@@ -146,31 +147,24 @@ final class TableResults {
    */
   List<RowUpdate> listUpdatesAfterDelete(
       ByteString sourceKey, RowState tombstone, Set<ByteString> formerKeys) {
-    String columnId = markColumnId + "d";
-    Version delete = tombstone.base().version();
-    Cell kept = tombstone.cells().get(columnId);
-    if (kept != null && kept.value() instanceof ByteString hashes) {
-      Set<Long> keptHashes = new HashSet<>();
-      BinaryReader reader = new BinaryReader(hashes);
-      for (int count = hashes.size() / Integer.BYTES; count > 0; count--) {
-        keptHashes.add((long) (int) reader.readFixed(Integer.BYTES));
-      }
-      Set<ByteString> outdatedKeys = new LinkedHashSet<>(formerKeys);
-      outdatedKeys.removeIf(key -> keptHashes.contains(hashKey(key)));
-      return listDeletes(sourceKey, outdatedKeys);
+    Set<ByteString> omittedKeys = KeptResults.findOmittedKeys(rule, tombstone, formerKeys);
+    if (omittedKeys != null) {
+      return listDeletes(sourceKey, omittedKeys);
     }
+    Version delete = tombstone.base().version();
     if (!delete.author().equals(author) || MigrationStage.isResult(delete)) {
       return List.of();
     }
-    BinaryWriter hashes = new BinaryWriter();
-    formerKeys.forEach(key -> hashes.writeFixed(hashKey(key), Integer.BYTES));
     Cell cell =
         new Cell(
             delete.createNext(0, author, MigrationStage.addToSalt(rule.stage(), 0)),
-            hashes.toByteString());
+            KeptResults.encodeHashes(formerKeys));
     return List.of(
         new RowUpdate(
-            rule.sourceId(), sourceKey, new RowState(Base.NONE, Map.of(columnId, cell)), Set.of()));
+            rule.sourceId(),
+            sourceKey,
+            new RowState(Base.NONE, Map.of(KeptResults.getColumnId(rule), cell)),
+            Set.of()));
   }
 
   /**
@@ -184,7 +178,7 @@ final class TableResults {
       Cell origin = held.findVisibleCell(markColumnId);
       if (isOwnResult(held)
           && origin != null
-          && Objects.equals(origin.value(), hashKey(sourceKey))
+          && Objects.equals(origin.value(), KeptResults.hashKey(sourceKey))
           && held.cells().values().stream()
               .allMatch(cell -> MigrationStage.isResult(cell.version()))) {
         Version version =
@@ -299,9 +293,5 @@ final class TableResults {
       return hash.getLong() >>> KEY_SHIFT;
     }
     return column.constantDefault() ? null : Uuids.formatVersion4(hash.getLong(), hash.getLong());
-  }
-
-  private static Long hashKey(ByteString key) {
-    return (long) Hashes.computeHash("dundb/migration-row/1", key).asReadOnlyByteBuffer().getInt();
   }
 }
