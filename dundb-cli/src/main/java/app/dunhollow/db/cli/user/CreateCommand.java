@@ -68,39 +68,30 @@ public final class CreateCommand extends DeviceCommand {
     } else {
       printResult(status, groupId);
     }
-    updateAccount(session);
+    if (needsAccount(session)) {
+      createAccount(session);
+    }
+    awaitAccountCoverage(session);
   }
 
-  private void updateAccount(DeviceSession session) throws IOException {
+  private boolean needsAccount(DeviceSession session) throws IOException {
     JsonNode account = session.sendRequest("GET", "/v1/account", null);
-    boolean hasAccount = account.path("state").asText().equals("ACTIVE");
-    if (!withoutAccount
+    return !withoutAccount
         && account.path("state").asText().equals("NONE")
         && account.path("hosted").asBoolean()
-        && session.listGroups().size() == 1) {
-      hasAccount = createAccount(session);
-    }
-    if (hasAccount
-        && session.getEmbeddedDevice() != null
-        && !session.awaitAccount(getReplicationTimeout()).path("synced").asBoolean()) {
-      getErr()
-          .println(
-              "The account key does not restore this group yet. Run `dundb node` or `dundb sync` to deliver it.");
-    }
+        && session.listGroups().size() == 1;
   }
 
   /** The group exists already, so a failure here must not fail the command. */
-  private boolean createAccount(DeviceSession session) throws IOException {
+  private void createAccount(DeviceSession session) throws IOException {
     try {
       String key = session.sendRequest("POST", "/v1/account", null).path("account_key").asText();
       getErr()
           .println(
               "Keep this account key offline. It restores all groups of this device with `dundb account restore`, and is not shown again:\n"
                   + key);
-      return true;
     } catch (ApiException e) {
       getErr().println("Cannot create an account: " + e.getMessage());
-      return false;
     }
   }
 }

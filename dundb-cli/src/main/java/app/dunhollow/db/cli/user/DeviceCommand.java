@@ -2,6 +2,9 @@ package app.dunhollow.db.cli.user;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.AccountState;
+import app.dunhollow.db.AccountStatus;
+import app.dunhollow.db.Device;
 import app.dunhollow.db.cli.CommandException;
 import app.dunhollow.db.cli.DataDirectoryOption;
 import app.dunhollow.db.cli.ExitCode;
@@ -93,6 +96,20 @@ abstract class DeviceCommand implements Callable<Integer> {
               + kind
               + " key:\n"
               + result.path(kind + "_key").asText());
+    }
+  }
+
+  /** Keeps an embedded device open until its account has a new group, or says that it has not. */
+  final void awaitAccountCoverage(DeviceSession session) {
+    Device device = session.getEmbeddedDevice();
+    if (device == null || device.getAccount().getStatus().state() == AccountState.NONE) {
+      return;
+    }
+    AccountStatus status = device.getAccount().awaitSynced(getReplicationTimeout());
+    if (status.state() == AccountState.ACTIVE && !status.synced()) {
+      getErr()
+          .println(
+              "The account key does not restore this group yet. Run `dundb node` or `dundb sync` to deliver it.");
     }
   }
 

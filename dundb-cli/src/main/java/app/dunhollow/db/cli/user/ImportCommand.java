@@ -44,5 +44,6 @@ public final class ImportCommand extends DeviceCommand {
             .getId();
     printResult(
         session.sendRequest("GET", ApiClient.getGroupPath(groupId, "status"), null), groupId);
+    awaitAccountCoverage(session);
   }
 }

@@ -59,6 +59,7 @@ public final class JoinCommand extends DeviceCommand {
       throw new CommandException(
           ExitCode.PERMISSION_DENIED, "The join ended in state " + state + reason);
     }
+    awaitAccountCoverage(session);
   }
 
   private String readInvitation() throws IOException {
