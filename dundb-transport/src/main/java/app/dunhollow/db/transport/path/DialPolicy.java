@@ -140,7 +140,10 @@ public final class DialPolicy {
   }
 
   /** Records a packet of a host whose backlog is arriving, so that no other host is needed. */
-  public void recordResumingHost(long nowMicros) {
+  public void recordResumingHost(boolean overUdp, long nowMicros) {
+    if (overUdp) {
+      retryBudget.recordDatagram(nowMicros);
+    }
     retryBudget.holdOtherSearches(nowMicros);
   }
 

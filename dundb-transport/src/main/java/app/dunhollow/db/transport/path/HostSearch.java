@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.transport.packet.ChannelDialer;
+import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.Protocol;
 
 /**
@@ -25,6 +26,9 @@ final class HostSearch {
 
   /** Ends before the kernel repeats the SYN, which would then be the first packet after a heal. */
   private static final long MIN_CONNECT_TIMEOUT_MICROS = 900_000;
+
+  /** An open connection without an answer probably waits in the queue of a busy host. */
+  private static final long OPEN_TIMEOUT_MICROS = 4_000_000;
 
   /** A proxy, TLS and WebSocket need five round trips. */
   private static final int CONNECT_ROUND_TRIPS = 6;
@@ -97,6 +101,7 @@ final class HostSearch {
    * Records a datagram of the host, after which it expects no attempt before {@code untilMicros}.
    */
   void recordDatagram(long untilMicros) {
+    budget.recordDatagram(getNowMicros());
     datagramsTrustedUntilMicros = untilMicros + ANSWER_MEMORY_MICROS;
   }
 
@@ -105,6 +110,7 @@ final class HostSearch {
     stopAttempts();
     if (protocol == Protocol.DATAGRAM) {
       recordDatagram(retryMicros);
+      pool.closeChannels(PacketChannel::isReliable);
     }
     if (!getPriority().isLow()) {
       budget.recordOverload(retryMicros, fleetWide);
@@ -114,6 +120,7 @@ final class HostSearch {
   /** The preferred hosts get a head start, so that the device needs one handshake, not two. */
   void handlePresenceAnswer() {
     budget.recordAnswer(getNowMicros());
+    budget.recordPresence(getNowMicros());
     pool.streamAttempts()
         .forEach(
             attempt ->
@@ -144,7 +151,7 @@ final class HostSearch {
   void takeTurn() {
     synchronized (lock) {
       if (waitingForTurn && continuesOnShortPath()) {
-        probesPresence = true;
+        probesPresence = pool.streamAttempts().noneMatch(attempt -> attempt.awaitsFlight);
         turnPassedHold = budget.isHeld(getPriority());
         sendAttempt();
       }
@@ -159,7 +166,7 @@ final class HostSearch {
       waitForTurn();
       return;
     }
-    if (++ownAttemptCount < OWN_ATTEMPT_COUNT) {
+    if (++ownAttemptCount < OWN_ATTEMPT_COUNT && !budget.isBackingOff()) {
       attemptTimer.runAfter(getAnswerTimeoutMicros());
     } else {
       waitForTurn();
@@ -228,10 +235,14 @@ final class HostSearch {
     long timeoutMicros =
         Math.max(MIN_CONNECT_TIMEOUT_MICROS, CONNECT_ROUND_TRIPS * path.roundTripMicros());
     Attempt previous = pool.findLatest(address, attempt -> attempt.protocol == Protocol.STREAM);
-    if (previous != null
-        && !previous.answered
-        && nowMicros < previous.startMicros + timeoutMicros) {
-      return;
+    if (previous != null && !previous.answered) {
+      if (nowMicros
+          < previous.startMicros + (previous.open ? OPEN_TIMEOUT_MICROS : timeoutMicros)) {
+        return;
+      }
+      if (previous.open) {
+        pool.closeChannels(previous.channel::equals);
+      }
     }
     int connectionNumber = budget.countConnection();
     if (connectionNumber % LONG_TIMEOUT_FACTOR == 0 || (attemptCount == 1 && !path.measured())) {

@@ -21,7 +21,15 @@ final class RetryBudget {
   /** Between two attempts with the protocol that has not worked last. */
   private static final long FALLBACK_INTERVAL_MICROS = 5_500_000;
 
-  private static final long LOW_PRIORITY_FALLBACK_INTERVAL_MICROS = 30_000_000;
+  /** The same at a low priority, and while the datagrams of another host arrive. */
+  private static final long RARE_FALLBACK_INTERVAL_MICROS = 30_000_000;
+
+  /**
+   * For this long after a host's datagram, UDP counts as working, and a retry as one of a series.
+   */
+  private static final long ANSWER_MEMORY_MICROS = 5_000_000;
+
+  private static final int MAX_BACKOFF_FACTOR = 4;
 
   /** Exceeds the interval of a working session's heartbeats. */
   private static final long OUTAGE_MICROS = 2_500_000;
@@ -48,6 +56,12 @@ final class RetryBudget {
   private long fallbackMicros = Long.MIN_VALUE / 2;
   private long outageEndMicros = Long.MIN_VALUE / 2;
   private long holdEndMicros = Long.MIN_VALUE;
+  private long datagramMicros = Long.MIN_VALUE / 2;
+  private long presenceMicros = Long.MIN_VALUE / 2;
+
+  /** The present series of turns that a host has answered, without ending the dials. */
+  private int presenceCount;
+
   private int connectionCount;
 
   /** Since when searches have waited without any packet, or {@link Long#MAX_VALUE}. */
@@ -132,13 +146,38 @@ final class RetryBudget {
     long nowMicros = getNowMicros();
     boolean due =
         nowMicros - fallbackMicros
-            >= (priority.isLow()
-                ? LOW_PRIORITY_FALLBACK_INTERVAL_MICROS
+            >= (priority.isLow() || nowMicros - datagramMicros < ANSWER_MEMORY_MICROS
+                ? RARE_FALLBACK_INTERVAL_MICROS
                 : FALLBACK_INTERVAL_MICROS);
     if (due) {
       fallbackMicros = nowMicros;
     }
     return due;
+  }
+
+  /** Records a datagram of any host. */
+  synchronized void recordDatagram(long nowMicros) {
+    datagramMicros = nowMicros;
+  }
+
+  /**
+   * Records the answer to a turn. Each further one of a series slows the turns, because hosts that
+   * answer them and no flight are dropping packets.
+   */
+  synchronized void recordPresence(long nowMicros) {
+    presenceCount = nowMicros - presenceMicros < ANSWER_MEMORY_MICROS ? presenceCount + 1 : 1;
+    presenceMicros = nowMicros;
+    nextTurnMicros =
+        Math.max(
+            nextTurnMicros,
+            nowMicros
+                + (Math.min(presenceCount, MAX_BACKOFF_FACTOR) - 1) * TURN_MICROS
+                + environment.random().nextInt((int) TURN_MICROS));
+  }
+
+  /** Returns whether the flights after several answered turns have had no answer. */
+  synchronized boolean isBackingOff() {
+    return presenceCount > 1 && getNowMicros() - presenceMicros < ANSWER_MEMORY_MICROS;
   }
 
   /** Returns the number of connections that the searches have started, with the caller's. */

@@ -101,6 +101,11 @@ final class Liveness {
     return heartbeats;
   }
 
+  /** Returns whether this session's host is probably slow to answer. */
+  boolean isBusy() {
+    return busy;
+  }
+
   boolean isStalled() {
     return stallMonitor.isStalled();
   }

@@ -241,7 +241,7 @@ final class Session implements PathFinder.Listener {
           pathReporter.reportChanges(nowMicros);
         }
         if (exchange.getBarrier().isAwaited()) {
-          context.policy().recordResumingHost(nowMicros);
+          context.policy().recordResumingHost(!channel.isReliable(), nowMicros);
         }
         if (pathFinder != null && decoded.packet().getBulk()) {
           pathFinder.recordBulkPacket(channel, encoded.length, nowMicros);
@@ -419,7 +419,9 @@ final class Session implements PathFinder.Listener {
     suspected = liveness.isSuspected();
     boolean awaitsBacklog = exchange.getBarrier().isAwaited();
     if (pathFinder != null) {
-      pathFinder.setSearching(state != Liveness.State.HEALTHY);
+      // Further sockets would only add to the queues of a busy host.
+      boolean awaitsBusyHost = liveness.isBusy() && !suspected && !usedPaths.isEmpty();
+      pathFinder.setSearching(state != Liveness.State.HEALTHY && !awaitsBusyHost);
       pathFinder.setSuspendedHost(suspected && awaitsBacklog ? peer.id() : null);
     }
     if (liveness.getHeartbeats().isResumable() && !streams.isResumable() && rtt.hasSample()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.transport.noise.TicketStore;
 import app.dunhollow.db.transport.packet.Protocol;
+import app.dunhollow.db.transport.packet.Requests;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,28 @@ class RetryBudgetTest extends SlowLinkFixture {
     assertThat(client.transport.getDialCount()).isEqualTo(dialCount);
     // The refusals are not authenticated.
     waitUntil(() -> dials.get(1).isAnswered() || dials.get(2).isAnswered(), 9_000);
+  }
+
+  @Test
+  void hostsThatAnswerTurnsAndDropFlightsGetFewerOfBothAndNoConnections() {
+    startOutage(25);
+    for (TestPeer host : hosts) {
+      host.packets.interceptor =
+          (packet, delivery) -> {
+            if (!Requests.isRequest(packet)) {
+              delivery.accept(packet);
+            }
+          };
+    }
+    virtualNetwork.healAllLinks();
+    scheduler.advanceTime(10_000);
+    long packetCount = countUplinkPackets();
+
+    scheduler.advanceTime(60_000);
+
+    assertThat(countUplinkPackets() - packetCount).isLessThan(70);
+    hosts.forEach(host -> host.packets.interceptor = (packet, delivery) -> delivery.accept(packet));
+    waitUntil(() -> dials.stream().anyMatch(RecordedStream::isAnswered), 3_500);
   }
 
   @Test
