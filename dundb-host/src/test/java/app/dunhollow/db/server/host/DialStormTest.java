@@ -36,7 +36,7 @@ class DialStormTest {
   private List<VirtualDevice> devices = List.of();
 
   @ParameterizedTest
-  @CsvSource({"20000, 0.05, 9", "120000, 1.1, 12.5"})
+  @CsvSource({"20000, 0.05, 6.5", "120000, 1.1, 10"})
   void outageCostsOnePacketAtATimeAndOnlyALongOneANewSession(
       int outageMillis, double maxStreamCount, double maxPacketCount) {
     connectDevices(DEVICE_COUNT);

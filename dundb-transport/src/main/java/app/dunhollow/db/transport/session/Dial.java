@@ -81,6 +81,7 @@ final class Dial implements SearchOwner {
   private final boolean followsOverload;
 
   private @Nullable InitiationWriter writer;
+  private long flightMicros;
   private long nextStreamId = 1;
 
   /** {@code onEnd} receives the new session, or null if the dial ends without one. */
@@ -195,6 +196,7 @@ final class Dial implements SearchOwner {
       return;
     }
     long nowMicros = context.getNowMicros();
+    flightMicros = nowMicros;
     boolean first =
         firstProbeMicros.putIfAbsent(channel, nowMicros) == null && search.isFirstRound();
     writer.setParallel(search.expectsParallelConnections(channel));
@@ -364,11 +366,15 @@ final class Dial implements SearchOwner {
   }
 
   private void abandonHandshake() {
-    if (writer != null) {
+    // After an outage, every device ends its dials of the hosts that it does not need.
+    boolean forgotten =
+        search.findHostPath() != null
+            && context.getNowMicros() - flightMicros > Session.CONFIRMATION_TIMEOUT_MICROS;
+    if (writer != null && !forgotten) {
       byte[] reset = PacketCodec.createReset(writer.getDialId());
       search.getPool().listOpenChannels().forEach(channel -> channel.sendPacket(reset));
-      writer = null;
     }
+    writer = null;
     cancelledIds.clear();
   }
 }

@@ -26,7 +26,7 @@ final class Session implements PathFinder.Listener {
   private static final long IDLE_TIMEOUT_MICROS = 15_000_000;
 
   /** A responder that has heard only the handshake may be facing a replay or a one-way cut. */
-  private static final long CONFIRMATION_TIMEOUT_MICROS = 6_000_000;
+  static final long CONFIRMATION_TIMEOUT_MICROS = 6_000_000;
 
   /** Later attempts start a new session, because this one may end before their confirmation. */
   private static final long MAX_INITIATION_AGE_MICROS = 3_500_000;
