@@ -57,6 +57,7 @@ public final class ReliableSender {
   private long queueEndMicros = Long.MIN_VALUE;
 
   private long maxRepairRoundTripMicros = Long.MAX_VALUE;
+  private boolean hostBusy;
   private long lastDataMicros;
   private long lastDeliveryMicros = Long.MIN_VALUE;
   private long delayedEnd;
@@ -92,6 +93,11 @@ public final class ReliableSender {
    */
   public void limitRepairs(long roundTripMicros) {
     maxRepairRoundTripMicros = Math.min(maxRepairRoundTripMicros, roundTripMicros);
+  }
+
+  /** The losses at a busy host are congestion, to which repair symbols would add. */
+  public void setHostBusy(boolean busy) {
+    hostBusy = busy;
   }
 
   public int getMaxDatagramBytes() {
@@ -436,6 +442,7 @@ public final class ReliableSender {
   private RepairPolicy.Counts countRepairs(int segmentCount) {
     double windowBytes = congestion.getWindowBytes();
     if (!isOnDatagrams()
+        || hostBusy
         || rtt.isCongested()
         || source.countQueuedBytes() >= 1.5 * windowBytes
         || bottlenecks.isBacklogged(requireNonNull(dataPath).getChannel().getRemoteHost())) {

@@ -402,6 +402,7 @@ final class Session implements PathFinder.Listener {
   private long updateLiveness(long nowMicros) {
     Liveness.State previous = liveness.getState();
     liveness.updateTimeout(nowMicros);
+    sender.setHostBusy(liveness.isBusy());
     liveness.updateState(sender.getOverdueMicros(), paths, nowMicros);
     Liveness.State state = liveness.getState();
     if (state == Liveness.State.EXPIRED || (liveness.isSuspected() && streams.isEmpty())) {
@@ -424,7 +425,7 @@ final class Session implements PathFinder.Listener {
       pathFinder.setSearching(state != Liveness.State.HEALTHY && !awaitsBusyHost);
       pathFinder.setSuspendedHost(suspected && awaitsBacklog ? peer.id() : null);
     }
-    if (liveness.getHeartbeats().isResumable() && !streams.isResumable() && rtt.hasSample()) {
+    if (liveness.getHeartbeats().isResumable() && rtt.hasSample()) {
       limitRepairs(rtt.getMinMicros());
     }
     streams.setResumable(liveness.getHeartbeats().isResumable());

@@ -112,6 +112,20 @@ class KeptSessionTest extends SlowLinkFixture {
     waitUntil(() -> opened.suspected, 2_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void busyHostSendsNoRepairSymbols(boolean busy) {
+    RecordedStream opened = connectToHost(150);
+    setBusy(busy);
+    long byteCount = getLink(server, client).getByteCount();
+
+    getAccepted().stream.sendMessage(generateBytes(10_000));
+    scheduler.advanceTime(1_000);
+
+    assertThat(opened.receivedBytes).isGreaterThanOrEqualTo(10_000);
+    assertThat(getLink(server, client).getByteCount() - byteCount < 11_000).isEqualTo(busy);
+  }
+
   @Test
   void busyHostThatFallsSilentIsSuspectedAsUsual() {
     RecordedStream opened = connectToHost(25);
