@@ -211,6 +211,10 @@ public final class ChannelSearch implements PacketListener {
     return usesRetryBudget;
   }
 
+  boolean isDial() {
+    return owner.isDial();
+  }
+
   void sendProbe(PacketChannel channel) {
     owner.sendProbe(channel);
   }

@@ -147,6 +147,15 @@ public final class DialPolicy {
     retryBudget.holdOtherSearches(nowMicros);
   }
 
+  /** Records that a session with a host on a short path has become suspected. */
+  public void recordHostFailure(long nowMicros) {
+    retryBudget.recordFailure(nowMicros);
+  }
+
+  public boolean followsHostFailure(long nowMicros) {
+    return retryBudget.followsFailure(nowMicros);
+  }
+
   RetryBudget getRetryBudget() {
     return retryBudget;
   }

@@ -162,7 +162,8 @@ final class HostSearch {
     if (!continuesOnShortPath()) {
       return;
     }
-    if (!reserved && budget.isHeld(getPriority())) {
+    if (!reserved
+        && (budget.isHeld(getPriority()) || (search.isDial() && budget.postponesDials()))) {
       waitForTurn();
       return;
     }

@@ -31,6 +31,11 @@ final class RetryBudget {
 
   private static final int MAX_BACKOFF_FACTOR = 4;
 
+  /** Sessions that fail within this time of each other have one cause, such as an outage. */
+  private static final long FAILURE_GAP_MICROS = 3_000_000;
+
+  private static final long FAILURE_MEMORY_MICROS = 30_000_000;
+
   /** Exceeds the interval of a working session's heartbeats. */
   private static final long OUTAGE_MICROS = 2_500_000;
 
@@ -62,6 +67,8 @@ final class RetryBudget {
   /** The present series of turns that a host has answered, without ending the dials. */
   private int presenceCount;
 
+  private volatile long failureMicros = Long.MIN_VALUE / 2;
+  private boolean failureRepeated;
   private int connectionCount;
 
   /** Since when searches have waited without any packet, or {@link Long#MAX_VALUE}. */
@@ -177,7 +184,38 @@ final class RetryBudget {
 
   /** Returns whether the flights after several answered turns have had no answer. */
   synchronized boolean isBackingOff() {
-    return presenceCount > 1 && getNowMicros() - presenceMicros < ANSWER_MEMORY_MICROS;
+    long nowMicros = getNowMicros();
+    return (presenceCount > 1 && nowMicros - presenceMicros < ANSWER_MEMORY_MICROS)
+        || (failureRepeated && followsFailure(nowMicros));
+  }
+
+  /**
+   * Records that a session with a host has become suspected. If that repeats, a congested network
+   * probably drops the packets, which no host can see or refuse. New dials would sustain that.
+   */
+  synchronized void recordFailure(long nowMicros) {
+    if (nowMicros - failureMicros < FAILURE_GAP_MICROS) {
+      return;
+    }
+    failureRepeated = followsFailure(nowMicros);
+    failureMicros = nowMicros;
+    if (failureRepeated) {
+      nextTurnMicros =
+          Math.max(
+              nextTurnMicros,
+              nowMicros
+                  + FAILURE_GAP_MICROS
+                  - environment.random().nextInt((int) FAILURE_GAP_MICROS / 2));
+    }
+  }
+
+  boolean followsFailure(long nowMicros) {
+    return nowMicros - failureMicros < FAILURE_MEMORY_MICROS;
+  }
+
+  /** Returns whether a new dial has no attempts of its own. */
+  synchronized boolean postponesDials() {
+    return failureRepeated && getNowMicros() - failureMicros < FAILURE_GAP_MICROS / 2;
   }
 
   /** Returns the number of connections that the searches have started, with the caller's. */

@@ -62,6 +62,11 @@ final class Heartbeats {
     shortPath = true;
   }
 
+  /** Returns whether this is a device that has asked for a resumable session. */
+  boolean requestsResumable() {
+    return initiator && resumable;
+  }
+
   /** Returns whether the peer has shown that it is a host. */
   boolean isOffered() {
     return offered;

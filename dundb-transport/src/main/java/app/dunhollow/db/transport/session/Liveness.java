@@ -48,6 +48,9 @@ final class Liveness {
    */
   private static final long MAX_BUSY_OVERDUE_MICROS = 6_000_000;
 
+  /** After a failure or a late handshake, a device suspects a host only after this much silence. */
+  private static final long LOSSY_OVERDUE_MICROS = 4_000_000;
+
   private static final int RETRY_COUNT = 3;
   private static final long PROBE_INTERVAL_MICROS = 1_000_000;
 
@@ -71,6 +74,8 @@ final class Liveness {
   private List<NetworkPath> activePaths = List.of();
   private long busyEndMicros = Long.MIN_VALUE;
   private long busyPacketMicros = Long.MIN_VALUE;
+  private long congestionEndMicros = Long.MIN_VALUE;
+  private boolean congested;
   private boolean busy;
   private int retryCount;
   private boolean extended;
@@ -181,10 +186,20 @@ final class Liveness {
     state = State.SUSPECTED;
   }
 
+  /** Records that the handshake has needed a repetition, so that the next packets may too. */
+  void assumeCongestion(long nowMicros) {
+    congestionEndMicros = nowMicros + BUSY_MICROS;
+  }
+
   /** Call it before the deadline of an acknowledgement is computed. */
   void updateTimeout(long nowMicros) {
+    congested =
+        heartbeats.requestsResumable()
+            && (nowMicros < congestionEndMicros || context.policy().followsHostFailure(nowMicros));
     busy =
-        heartbeats.isResumable() && (nowMicros < busyEndMicros || context.getAdmission().isBusy());
+        congested
+            || (heartbeats.isResumable()
+                && (nowMicros < busyEndMicros || context.getAdmission().isBusy()));
     rtt.setExtraDelayMicros(busy ? BUSY_DELAY_MICROS : 0);
   }
 
@@ -237,6 +252,14 @@ final class Liveness {
           Math.max(
               suspicionMicros,
               Math.min(heardUntilMicros, overdueSinceMicros + MAX_BUSY_OVERDUE_MICROS));
+    }
+    if (congested) {
+      suspicionMicros =
+          Math.max(
+              suspicionMicros,
+              Math.min(
+                  lastPacketMicros + LOSSY_OVERDUE_MICROS,
+                  overdueSinceMicros + LOSSY_OVERDUE_MICROS));
     }
     long expiryMicros = overdueSinceMicros + waitMicros + SESSION_TIMEOUT_MICROS;
     if (nowMicros < suspicionMicros && state != State.SUSPECTED) {

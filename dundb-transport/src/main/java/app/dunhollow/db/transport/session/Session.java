@@ -147,6 +147,9 @@ final class Session implements PathFinder.Listener {
       HostPaths.Path knownPath = search.findHostPath();
       limitRepairs(knownPath == null ? rtt.getMinMicros() : knownPath.roundTripMicros());
       liveness.getHeartbeats().askAtOnce();
+      if (!search.isFirstRound()) {
+        liveness.assumeCongestion(startMicros);
+      }
     }
     pathReporter =
         new PathReporter(
@@ -413,6 +416,9 @@ final class Session implements PathFinder.Listener {
       sender.retransmitOverdue(nowMicros);
     } else if (!suspected && liveness.isSuspected()) {
       sender.restart(nowMicros);
+      if (liveness.getHeartbeats().requestsResumable()) {
+        context.policy().recordHostFailure(nowMicros);
+      }
       if (pathFinder != null && streams.isResumable()) {
         exchange.getBarrier().startWaiting();
       }

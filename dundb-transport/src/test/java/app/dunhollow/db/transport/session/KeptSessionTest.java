@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.transport.packet.Protocol;
+import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.virtual.Impairments;
 import app.dunhollow.db.transport.wire.DialPurpose;
 import org.junit.jupiter.api.Test;
@@ -134,6 +135,31 @@ class KeptSessionTest extends SlowLinkFixture {
     virtualNetwork.cutLinks(client.transport, server.transport);
 
     waitUntil(() -> opened.suspected, 4_100);
+  }
+
+  @Test
+  void deviceWhoseNewSessionsKeepFailingDialsRarely() {
+    RecordedStream opened = connectToHost(25);
+    opened.stream.close();
+    scheduler.advanceTime(60_000);
+    // Handshakes pass and nothing else does, which is the worst case of a congested network.
+    server.packets.interceptor =
+        (packet, delivery) -> {
+          if (Requests.isRequest(packet) || packet.length == 16) {
+            delivery.accept(packet);
+          }
+        };
+    long endMillis = scheduler.getMonotonicMillis() + 120_000;
+
+    int dialCount = 0;
+    for (; scheduler.getMonotonicMillis() < endMillis; dialCount++) {
+      RecordedStream dialed =
+          client.open(server.transport.getEndpoint(), DialPriority.HIGH, () -> REPLY);
+      waitUntil(() -> dialed.suspected || dialed.isClosed(), 10_000);
+      dialed.stream.close();
+    }
+
+    assertThat(dialCount).isLessThan(25);
   }
 
   private RecordedStream connectToHost(int delayMillis) {
