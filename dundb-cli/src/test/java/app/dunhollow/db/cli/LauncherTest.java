@@ -53,19 +53,6 @@ class LauncherTest {
     assertThat(runLauncher(variable, "status")).isEqualTo("UTF-8");
   }
 
-  @Test
-  @EnabledOnOs(OS.LINUX)
-  void hostUsesZgcWhereItIsGenerationalUnlessAnotherCollectorIsChosen() throws Exception {
-    installDistribution("echo \"$@\"");
-    assertThat(runLauncher("JAVA_OPTS=", "host")).contains("host").doesNotContain("ZGC");
-    Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"21.0.4\"\n");
-    assertThat(runLauncher("JAVA_OPTS=", "host")).doesNotContain("ZGC");
-    Files.writeString(directory.resolve("release"), "JAVA_VERSION=\"25\"\n");
-    assertThat(runLauncher("JAVA_OPTS=-Xmx4g", "host")).contains("-XX:+UseZGC");
-    assertThat(runLauncher("JAVA_OPTS=-XX:+UseG1GC", "host")).doesNotContain("ZGC");
-    assertThat(runLauncher("JAVA_OPTS=", "status")).doesNotContain("ZGC");
-  }
-
   private void installDistribution(String javaScript) throws IOException {
     Path binDirectory = Files.createDirectory(directory.resolve("bin"));
     Files.copy(Path.of("../bin/dundb"), binDirectory.resolve("dundb"));

@@ -41,9 +41,6 @@ public final class LocalCluster implements AutoCloseable {
           "-XX:FreqInlineSize=75",
           "-XX:InlineSmallCode=700");
 
-  /** From this release of Java on, bin/dundb selects that collector for a host. */
-  private static final int FIRST_GENERATIONAL_ZGC_RELEASE = 23;
-
   /** Limits the event loops, of which each device in a namespace has one per processor. */
   private static final int MAX_DEVICES_PROCESSOR_COUNT = 8;
 
@@ -338,11 +335,6 @@ public final class LocalCluster implements AutoCloseable {
     if (arguments.stream().anyMatch(argument -> argument.startsWith("--namespace="))
         && Runtime.getRuntime().availableProcessors() > MAX_DEVICES_PROCESSOR_COUNT) {
       options.add("-XX:ActiveProcessorCount=" + MAX_DEVICES_PROCESSOR_COUNT);
-    }
-    if (arguments.get(0).equals("host")
-        && Runtime.version().feature() >= FIRST_GENERATIONAL_ZGC_RELEASE
-        && jvmOptions.stream().noneMatch(option -> option.matches("-XX:[+-]Use.*GC"))) {
-      options.add("-XX:+UseZGC");
     }
     options.addAll(jvmOptions);
     List<String> commandPrefix = new ArrayList<>(IsolatedRig.getChildPrefix());
