@@ -111,6 +111,8 @@ decision: the options that were tried, their numbers, and what failed.
 - [The head record](host-head-record.md)
 - [Joins, failovers and restarts without the engine](host-head-join.md)
 - [Repairing missed entries without sessions](host-tail-repair.md)
+- [Owners that differ, without sessions](host-reconciliation.md)
+- [What a region's mix costs a host](host-region-mix.md)
 - [One replication stream per pair of hosts](host-replication-stream.md)
 - [What each step saved a host, and what is left](host-join-cost.md)
 - [Host storage engine: RocksDB, not SQLite shards](host-storage-engine.md)

@@ -24,3 +24,5 @@ In `TailRepairTest`, 150 groups miss up to ten commits each. Their repair loads 
 On real processes, one of three hosts with 1,500 groups was paused for 10 s under 500 commits and 100 reconnects a second. In the 6 s after its return the hosts took 2.2 cores instead of 1.3-1.6, commits had a p99 of 67 ms, and no
 copy was missing at the end. That is one run on a busy machine. **The gain over sessions was not measured**: both runs of a larger comparison exceeded their time limit. The simulator's hosts have too few groups to use this path; with
 it forced on, 500 seeds lost nothing, and two failed on a device, which was not analyzed further.
+
+[A later entry](host-reconciliation.md) replaces the digest in the request by the tips, and has the measurements.

@@ -81,7 +81,9 @@ final class CatchUpGate implements PeerNetwork.StreamAcceptor {
     if (policy.hasManyGroups()) {
       OpeningMessage opening = OpeningMessage.parse(openingMessage);
       GroupId groupId = opening.groupId();
-      if ((policy.isAwaitingRepair(groupId) || !policy.hasCaughtUp(groupId, context.self()))
+      if ((policy.isAwaitingRepair(groupId)
+              || !policy.hasCaughtUp(groupId, context.self())
+              || awaitsPoll(groupId))
           && policy.isOwner(context.self(), groupId)
           && isReconnect(opening)) {
         HeldStream held = new HeldStream(stream, openingMessage, new BufferedListener());
@@ -164,29 +166,44 @@ final class CatchUpGate implements PeerNetwork.StreamAcceptor {
       // A later summary can differ by a write that is under way.
       policy.getEpoch().markCaughtUp(groupId);
     }
-    boolean pending = !caughtUp && awaitsDigests(groupId, group, requests);
+    boolean polling = awaitsPoll(groupId);
+    boolean pending = (!caughtUp && awaitsDigests(groupId, group, requests)) || polling;
     if (policy.isAwaitingRepair(groupId)) {
       maintenance.repairQueue.prioritizeGroup(groupId);
       pending |= !maintenance.repairQueue.needsSession(groupId);
     }
     return pending
         && getNowMillis()
-            < group.startMillis + (caughtUp ? REPAIR_TIMEOUT_MILLIS : RESPONDING_TIMEOUT_MILLIS);
+            < group.startMillis
+                + (caughtUp && !polling ? REPAIR_TIMEOUT_MILLIS : RESPONDING_TIMEOUT_MILLIS);
+  }
+
+  /**
+   * Returns whether the first poll of another owner has neither been answered nor failed. Its
+   * summaries can arrive sooner, but the head needs its features and its clock too. Any thread.
+   */
+  private boolean awaitsPoll(GroupId groupId) {
+    for (MachineId owner : policy.getHostList().selectHostIds(groupId)) {
+      if (!owner.equals(context.self())
+          && !policy.hasReached(owner)
+          && !policy.isUnreachable(owner)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean awaitsDigests(
       GroupId groupId, HeldGroup group, Map<MachineId, Map<GroupId, HeldGroup>> requests) {
-    boolean starting = getEpochAgeMillis() < UNREACHABLE_TIMEOUT_MILLIS;
+
     boolean anyOwnerResponds = false;
     boolean pending = false;
     for (MachineId owner : policy.getHostList().selectHostIds(groupId)) {
-      if (owner.equals(context.self()) || policy.isUnreachable(owner)) {
+      if (owner.equals(context.self()) || !policy.isResponding(owner)) {
         continue;
       }
       anyOwnerResponds = true;
-      if (!policy.isResponding(owner)) {
-        pending |= starting;
-      } else if (!policy.getSharedFeatures(owner).contains(Feature.REPLICATION_STREAM)) {
+      if (!policy.getSharedFeatures(owner).contains(Feature.REPLICATION_STREAM)) {
         return false;
       } else if (!policy.getEpoch().hasCompared(groupId, owner)) {
         Map<GroupId, HeldGroup> request =
@@ -198,7 +215,7 @@ final class CatchUpGate implements PeerNetwork.StreamAcceptor {
         pending = true;
       }
     }
-    return pending || (starting && !anyOwnerResponds);
+    return pending || (!anyOwnerResponds && getEpochAgeMillis() < UNREACHABLE_TIMEOUT_MILLIS);
   }
 
   private void requestDigests(MachineId owner, Map<GroupId, HeldGroup> groups) {

@@ -111,6 +111,24 @@ class ManyGroupsTest {
   }
 
   @Test
+  void reconnectsBetweenTheSummariesAndTheFirstPollsOfARestartedHost() {
+    connected.forEach(VirtualDevice::stop);
+    fleet.scheduler.advanceTime(5_000);
+    fleet.hosts.forEach(VirtualHost::kill);
+    for (int index = 0; index < founders.size(); index++) {
+      if (index % 30 == 0 && index / 30 < fleet.hosts.size()) {
+        fleet.hosts.get(index / 30).start();
+      }
+      founders.get(index).start();
+      fleet.scheduler.advanceTime(45);
+    }
+    fleet.scheduler.advanceTime(10_000);
+
+    assertThat(founders).allMatch(founder -> founder.replica.getStatus().caughtUp());
+    assertThat(countEngineLoads(fleet.hosts)).isZero();
+  }
+
+  @Test
   void ownerThatIsCutOffAndReturnsUnderTraffic() {
     double loadCount = countEngineLoads(fleet.hosts);
     VirtualHost isolated = fleet.hosts.get(0);
