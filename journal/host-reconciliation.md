@@ -30,7 +30,11 @@ On real processes, with 20,000 devices and 500 commits and reconnects a second, 
 A restarted host held reconnects until all groups were compared, for up to 30 s. It now asks the other owners for the digests of the held groups, 1,024 per call, and fetches those that differ first. A test in which no host can
 build its index serves a reconnect, with the commit that its host had missed, within a second.
 
-RESTART
+Counting the loads on real processes then showed two more causes, in the seconds in which the JVM is coldest. With 14,000 devices, one host loaded about 1,050 engines.
+
+- Another owner's summaries can arrive before this host's first poll of it is answered. The group then counted as caught up, but the head lacked that owner's features, so the engine loaded, and its sessions loaded two more.
+  Reconnects now wait for the poll too, which left about 140 loads. The test in virtual time does not reproduce that order; the evidence is one run each.
+- The dials of devices fill the hosts' sockets, so that polls failed, and the hosts counted each other as lost three times in 7 s. An owner that has reported load now gets a second poll. A lost zone has reported none, and is noticed as soon as before.
 
 ## A refill
 

@@ -221,6 +221,11 @@ final class FleetPeers {
       pollPeer(peer);
       return;
     }
+    // A storm of devices can fill the sockets of both hosts. Counting the peer as lost adds to it.
+    if (response == null && policy.hasManyGroups() && peersUnderLoad.remove(peer)) {
+      pollPeer(peer);
+      return;
+    }
     if (response != null && response.getStatus().getUnderLoad()) {
       peersUnderLoad.add(peer);
     } else {

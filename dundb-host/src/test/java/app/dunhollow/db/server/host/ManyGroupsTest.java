@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** The events that affect all groups of a host, and must load none of their engines. */
@@ -156,6 +157,20 @@ class ManyGroupsTest {
     fleet.awaitSettled(founders);
 
     assertThat(countEngineLoads(fleet.hosts)).isEqualTo(loadCount);
+  }
+
+  @Test
+  void overloadedOwnerThatMissesOnePollStaysReachable() {
+    VirtualHost observer = fleet.hosts.get(0);
+    VirtualHost overloaded = fleet.hosts.get(1);
+    BooleanSupplier isUnreachable = () -> observer.readGauge("dundb.groups.under.replicated") > 0;
+    overloaded.queueDelayMillis = 1_000;
+    founders.subList(20, 40).forEach(VirtualDevice::start);
+    fleet.scheduler.advanceTime(3_000);
+
+    fleet.network.cutLinks(observer.transport, overloaded.transport);
+    assertThat(fleet.scheduler.runUntil(isUnreachable, 6_000)).isFalse();
+    assertThat(fleet.scheduler.runUntil(isUnreachable, 10_000)).isTrue();
   }
 
   @Test
