@@ -349,6 +349,35 @@ class AccountRemovalTest extends AccountFleet {
   }
 
   @Test
+  void groupThatAReplacementHasNotReachedIsRestoredWithBothKeys() throws Exception {
+    Device phone = openDevice("phone");
+    String oldKey = phone.getAccount().create();
+    Device friend = openDevice("friend", builder -> builder.listen("127.0.0.1:0"));
+    String address = friend.getAddresses().get(0);
+    String groupId = joinGroup(phone, friend.createGroup("Club", SCHEMA), Role.WRITER).getId();
+    awaitSynced(phone);
+    closeDevices();
+    Device second = openDevice("second");
+    second.getAccount().restore(oldKey);
+    waitUntil(() -> listGroupIds(second).contains(groupId));
+    String newKey = second.getAccount().replaceKey(oldKey);
+    second.close();
+    openDevice("friend", builder -> builder.listen(address));
+
+    Device third = openDevice("third");
+    third.getAccount().restore(newKey);
+    assertThat(third.getAccount().awaitSynced(TIMEOUT).lastError().message())
+        .contains("previous key");
+    third.getAccount().restore(oldKey);
+
+    waitUntil(() -> listGroupIds(third).contains(groupId));
+    awaitSynced(third);
+    third.close();
+    assertThat(restoreDevice("fourth", newKey).getGroup(groupId).getStatus().state())
+        .isEqualTo(GroupState.WRITABLE);
+  }
+
+  @Test
   void stolenPhoneCannotRemoveALaterRestore() {
     Device phone = openDevice("phone");
     String key = phone.getAccount().create();

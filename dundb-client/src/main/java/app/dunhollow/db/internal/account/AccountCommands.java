@@ -63,6 +63,13 @@ public final class AccountCommands {
   public void restoreAccount(String accountKey) {
     Invitation key = AccountInvitations.TextKind.ACCOUNT_KEY.parse(accountKey);
     ByteString encryptedKey = sync.getJoins().encryptKey(key);
+    if (isActiveIn(key.getGroupId())
+        && getDirectory().replacedKeys.contains(key.getKey().getId())) {
+      // It is still the only key of the groups that its replacement has not reached.
+      store.updateContent(file -> file.setEncryptedKey(encryptedKey));
+      sync.getJoins().beginRestore(key, false);
+      return;
+    }
     if (isActiveIn(key.getGroupId())) {
       checkKey(key);
       groups.joinGroup(

@@ -1,5 +1,7 @@
 package app.dunhollow.db.internal.account;
 
+import static java.util.stream.Collectors.toSet;
+
 import app.dunhollow.db.AccountState;
 import app.dunhollow.db.AccountStatus;
 import app.dunhollow.db.GroupStatus;
@@ -50,7 +52,15 @@ record AccountReport(
     pendingGroups.forEach(groupId -> pendingIds.add(groupId.toString()));
     SyncError error = passError;
     for (GroupId groupId : directory.listGroupIds()) {
-      if (needsKey(groupId)) {
+      if (needsReplacedKey(groupId)) {
+        pendingIds.add(groupId.toString());
+        error =
+            new SyncError(
+                AccountStatus.KEY_REQUIRED,
+                "The key's replacement has not reached group "
+                    + groupId
+                    + "; bring a device with that group online, or also restore with the previous key on this device");
+      } else if (needsKey(groupId)) {
         pendingIds.add(groupId.toString());
         error =
             new SyncError(
@@ -84,6 +94,17 @@ record AccountReport(
         && !directory.hasPendingKey
         && !proposedKey.equals(directory.accountKey.bytes())
         && !directory.replacedKeys.contains(new MachineId(proposedKey));
+  }
+
+  private boolean needsReplacedKey(GroupId groupId) {
+    Set<ByteString> keys =
+        directory.getEntries(groupId).values().stream()
+            .map(DirectoryEntry::getAccountKey)
+            .collect(toSet());
+    return groups.findStatus(groupId) == null
+        && !store.getContent().getForgottenIdsList().contains(groupId.bytes())
+        && !keys.contains(directory.accountKey.bytes())
+        && directory.replacedKeys.stream().anyMatch(key -> keys.contains(key.bytes()));
   }
 
   /** Returns whether only a removed device has the group, or this one had it after its backup. */
