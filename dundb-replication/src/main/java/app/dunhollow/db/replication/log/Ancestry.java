@@ -264,9 +264,17 @@ public final class Ancestry {
     return entry.getParents().stream().allMatch(this::mayContainEntry);
   }
 
-  /** Returns whether {@code id} is known, or can be inside a snapshot. */
+  /** Returns whether {@code id} is known, or can be inside a snapshot or a corrupt packed block. */
   public boolean mayContainEntry(EntryId id) {
-    return containsEntry(id) || !listPossibleDescendants(id).isEmpty();
+    return containsEntry(id)
+        || !listPossibleDescendants(id).isEmpty()
+        || getBranches(id.chain()).stream().anyMatch(branch -> hasLostHash(branch, id.sequence()));
+  }
+
+  private boolean hasLostHash(int branch, long sequence) {
+    return sequence >= branches.get(branch).getFirstSequence()
+        && sequence <= branches.get(branch).getErasedSequence()
+        && readIndex(branch, sequence).getHash().equals(PackedIndex.UNKNOWN_HASH);
   }
 
   /** Returns the position of the first commit or snapshot, or {@link Long#MAX_VALUE}. */

@@ -104,6 +104,12 @@ class ErasedLogTest {
                 .containsEntry(new EntryId(ids.get(10).chain(), 11, PackedIndex.UNKNOWN_HASH)))
         .isFalse();
     assertThat(log.getAncestry().containsEntry(ids.get(900))).isTrue();
+    // Otherwise a peer that names it would keep this machine from being caught up.
+    assertThat(log.getAncestry().mayContainEntry(ids.get(10))).isTrue();
+    assertThat(
+            log.getAncestry()
+                .mayContainEntry(new EntryId(ids.get(900).chain(), 901, ids.get(10).hash())))
+        .isFalse();
   }
 
   @Test
