@@ -161,6 +161,41 @@ class PreviousReleaseTest {
   }
 
   @Test
+  void oldMemberPreventsCheckpointsUntilAnAdminRequiresThem() throws InterruptedException {
+    startServers(List.of(newBuild, newBuild, newBuild));
+    Node oldMember = foundGroup(oldBuild);
+    Node admin = joinAndWrite(newBuild, oldMember);
+    Node verifier = joinAndWrite(newBuild, admin);
+    List<Node> devices = List.of(oldMember, admin, verifier);
+    assertThat(admin.getClient().send("POST", getPath("purge"), null).body().path("code").asText())
+        .isEqualTo("FEATURE_LEVEL_TOO_LOW");
+    devices.forEach(device -> writeNote(device).requireSuccess());
+    assertConvergence(devices);
+
+    admin.getClient().send("PUT", getPath("feature-level"), Map.of("level", 2)).requireSuccess();
+    admin
+        .getClient()
+        .send("PUT", getPath("retention"), Map.of("retention_seconds", 2))
+        .requireSuccess();
+
+    while (!admin
+        .getClient()
+        .send("GET", getPath("storage"), null)
+        .body()
+        .hasNonNull("erased_before")) {
+      devices.forEach(device -> writeNote(device).requireSuccess());
+      Thread.sleep(200);
+    }
+
+    devices.forEach(device -> writeNote(device).requireSuccess());
+    awaitStatus(
+        oldMember, status -> status.at("/last_error/code").asText().equals("UPGRADE_REQUIRED"));
+    restartWith(oldMember.process(), newBuild);
+
+    assertConvergence(devices);
+  }
+
+  @Test
   void oldMemberDeliversItsWritesAfterAPurgeAndItsUpgrade() {
     startServers(List.of(newBuild, newBuild, newBuild));
     Node oldMember = foundGroup(oldBuild);
