@@ -35,10 +35,15 @@ CPU steal was not measured.
 | 1,000,000; 1,000 | The comparison alone | 1% | 410 | 17 | 90 | 12.3 |
 | | With the proof by digests, below | 7% | 412 | 17 | 64 | 1.6 |
 | | The same, on eight reserved cores | 68% | 377 | 9 | **28** | **1.1** |
-| 600,000; all | The same | 1% | 36 | | | **4.9** |
+| | After compaction was enabled, on four reserved cores | 52% | 212 | | | 1.42 |
+| | The same, with the survey in the background | 48% | 204 | | | **0.13** |
+| 600,000; all | With the proof by digests | 1% | 36 | | | **4.9** |
 
 **My wrong guess** was that the merge is the only long task. With 1,000 differing rows it takes 0.07 to 0.2 s. The 12 s came directly after it: `HiddenAncestors`
 proves that the snapshot holds the member's old commits, and for that decoded the whole snapshot and hashed every row. It now skips each chunk whose digest equals that of the rows.
+
+The proof's survey then still read the metadata of all rows on the group's thread, for 0.5 to 0.9 s per million. Above 64 chunks it now runs on a background thread, from a pinned
+reader, while the sender waits for its result. Only the differing chunks and the later commits are read on the executor.
 
 A sender used to prefer a snapshot as soon as it saved 256 KiB. The commits of the organizer dataset take 2.5 times the bytes of their snapshot, so a member that had missed an
 import would get the merge that cannot pause. A snapshot above 1 MiB, about 17,000 rows, must now be four times smaller than the commits. That costs such a member up to four times the bytes.
@@ -48,8 +53,6 @@ failed with a stalled session, as it does before these changes.
 
 ## What stands in the way of 250 ms
 
-1. **The proof's survey** reads the metadata of all rows on the group's thread: 0.5 to 0.9 s per million, and the higher figure where chunks are cut at keys. It could run on a background
-   thread, from a pinned reader, while `LogSender` waits for its result. Only the differing chunks and the commits need the executor.
-2. **A large difference** takes about 8 µs per row in one SQLite transaction, and a file has one writer. So 250 ms allows about 30,000 new rows, whatever the code around it does.
+1. **A large difference** takes about 8 µs per row in one SQLite transaction, and a file has one writer. So 250 ms allows about 30,000 new rows, whatever the code around it does.
    Beyond that, only the merge into a copy helps. A single large commit has the same limit.
-3. A member also compares the chunks that it has just reproduced from its own rows. Skipping those would shorten the catch-up, but no wait.
+2. A member also compares the chunks that it has just reproduced from its own rows. Skipping those would shorten the catch-up, but no wait.

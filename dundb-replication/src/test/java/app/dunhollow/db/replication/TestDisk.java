@@ -77,6 +77,9 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   /** Whether every checkpoint seems to equal the rows. */
   public boolean approvesCheckpoints;
 
+  /** How often a comparison has read the rows ahead, which only a background thread does. */
+  public int surveyCount;
+
   public boolean exceedsSnapshotLimit;
   public boolean acceptsInvalidSnapshots;
   public int commitCount;
@@ -317,6 +320,11 @@ public final class TestDisk implements GroupStore, ReplicatedState {
         chunks.forEach(chunk -> knownRows.add(chunk.toStringUtf8()));
         commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
         return knownRows.containsAll(pinnedRows);
+      }
+
+      @Override
+      public void surveyRows(ByteString header) {
+        surveyCount++;
       }
 
       @Override

@@ -200,9 +200,11 @@ final class CheckpointEraser {
       checkpoints.saveRecord(checkpoints.getRecord().toBuilder().clearErasing());
       return;
     }
-    if (position == 0 && snapshot == state.getSnapshots().getCurrent()) {
-      // Before the comparison, a concurrent snapshot can have been the current one.
-      hiddenAncestors.inferFromTables();
+    // Before the comparison, a concurrent snapshot can have been the current one.
+    if (position == 0
+        && snapshot == state.getSnapshots().getCurrent()
+        && !hiddenAncestors.inferFromTables()) {
+      return;
     }
     EntryLog log = state.getLog();
     Coverage coverage = rules.computeCoverage(snapshot);

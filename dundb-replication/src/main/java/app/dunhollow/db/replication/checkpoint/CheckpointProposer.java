@@ -119,7 +119,11 @@ final class CheckpointProposer {
 
   /** Takes the next step. Call it directly after a commit. */
   void advanceProposal() {
-    if (comparing || verifier.isComparing() || scheduler.isBuilding() || !rules.isLogStable()) {
+    if (comparing
+        || verifier.isComparing()
+        || hiddenAncestors.isInferring()
+        || scheduler.isBuilding()
+        || !rules.isLogStable()) {
       return;
     }
     if (targetTips == null) {
@@ -158,7 +162,7 @@ final class CheckpointProposer {
         return;
       }
     }
-    if (!comparing) {
+    if (!comparing && !hiddenAncestors.isInferring()) {
       endAttempt(/* failed= */ true);
     }
   }

@@ -131,8 +131,7 @@ final class CheckpointVerifier {
     }
     // Otherwise the commits before a snapshot that this device has merged would count as later
     // ones.
-    hiddenAncestors.inferFromTables();
-    SnapshotSource source = applier.openSnapshot();
+    SnapshotSource source = hiddenAncestors.inferFromTables() ? applier.openSnapshot() : null;
     if (source == null) {
       return false;
     }

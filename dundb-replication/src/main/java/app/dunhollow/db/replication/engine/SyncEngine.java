@@ -147,7 +147,7 @@ abstract class SyncEngine implements ChannelTable.Listener {
     backlogs = new BacklogScheduler(state, loop, sessions, dials);
     expiryClock = new ExpiryClock(state, loop, hostPolicy, durability);
     snapshotDemand = new SnapshotDemand(state, loop, sessions, expiryClock, durability);
-    HiddenAncestors hiddenAncestors = addComponent(new HiddenAncestors(state, sessions));
+    HiddenAncestors hiddenAncestors = addComponent(new HiddenAncestors(state, loop, sessions));
     DigestComparison digests = addComponent(new DigestComparison(state, loop, sessions));
     HistoryTransfer history =
         addComponent(new HistoryTransfer(state, sessions, repair, fetchScheduler));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.state.SnapshotSource;
+import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
@@ -11,6 +12,7 @@ import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.AncestorQuery;
+import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
@@ -18,6 +20,7 @@ import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.state.Frontiers;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
+import app.dunhollow.db.replication.store.CorruptRecordException;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -36,23 +39,97 @@ import org.jspecify.annotations.Nullable;
 public final class HiddenAncestors implements SyncComponent {
   private record Comparison(StoredSnapshot snapshot, Map<EntryId, EntryId> descendants) {}
 
+  /** Up to about 20,000 rows, the comparison delays a local write by some milliseconds. */
+  private static final int MAX_FOREGROUND_CHUNK_COUNT = 64;
+
   private final ReplicaState state;
+  private final EventLoop loop;
   private final SyncSessionTable sessions;
   private @Nullable Comparison lastComparison;
+  private @Nullable RowSurvey survey;
+
+  /** The next caller gets it, and starts the repair. */
+  private @Nullable CorruptRecordException surveyFailure;
+
   private List<AncestorQuery> queries = List.of();
   private long queryLogEnd;
   private final List<SyncSession> askedSessions = new ArrayList<>(0);
 
-  public HiddenAncestors(ReplicaState state, SyncSessionTable sessions) {
+  public HiddenAncestors(ReplicaState state, EventLoop loop, SyncSessionTable sessions) {
     this.state = state;
+    this.loop = loop;
     this.sessions = sessions;
   }
 
   /**
    * On a device: links the old tips to those of the current snapshot, if the tables hold no change
    * that only their commits supply. The log must be durable.
+   *
+   * @return false while that is decided in the background; a pass follows its end
    */
-  public void inferFromTables() {
+  public boolean inferFromTables() {
+    CorruptRecordException failure = surveyFailure;
+    surveyFailure = null;
+    if (failure != null) {
+      throw failure;
+    }
+    Comparison comparison = findComparison();
+    if (comparison == null || comparison.equals(lastComparison)) {
+      return true;
+    }
+    if (survey != null) {
+      return false;
+    }
+    StoredSnapshot snapshot = comparison.snapshot();
+    SymmetricKey key = state.getKeyRing().findKey(snapshot.getManifest().getKeyId());
+    LogPosition prefix = state.getLog().getPrefix();
+    ByteString header = key == null ? null : snapshot.listPlaintext(key).get(0);
+    SnapshotSource tables =
+        header == null ? null : requireNonNull(state.getApplier()).openSnapshot();
+    if (header == null
+        || tables == null
+        || snapshot.getManifest().getChunkCount() <= MAX_FOREGROUND_CHUNK_COUNT) {
+      try (SnapshotSource source = tables) {
+        finishComparison(comparison, source, prefix.getPosition());
+      }
+      return true;
+    }
+    int epoch = state.getCheckpoints().getComparisonEpoch();
+    survey = new RowSurvey(tables);
+    survey.start(
+        header,
+        state.getMachine().environment().scheduler(),
+        loop,
+        source -> {
+          survey = null;
+          // A replay or a truncation meanwhile would void the pinned tables.
+          if (epoch == state.getCheckpoints().getComparisonEpoch()
+              && state.getLog().hasPrefix(prefix)
+              && comparison.equals(findComparison())) {
+            try {
+              finishComparison(comparison, source, prefix.getPosition());
+            } catch (CorruptRecordException e) {
+              surveyFailure = e;
+            }
+          }
+        });
+    return false;
+  }
+
+  /** Returns whether {@link #inferFromTables} awaits its background thread. */
+  public boolean isInferring() {
+    return survey != null;
+  }
+
+  @Override
+  public void close() {
+    if (survey != null) {
+      survey.close();
+    }
+  }
+
+  /** Returns the old tips that the current snapshot may hold, or null if there are none. */
+  private @Nullable Comparison findComparison() {
     LogApplier applier = state.getApplier();
     StoredSnapshot snapshot = state.getSnapshots().getCurrent();
     if (applier == null
@@ -60,10 +137,9 @@ public final class HiddenAncestors implements SyncComponent {
         || !applier.hasAppliedLog()
         // The running erasure would take a proof about another snapshot for one about its own.
         || (state.getCheckpoints().getRecord().hasErasing() && !snapshot.isCheckpoint())) {
-      return;
+      return null;
     }
-    Coverage coverage = new Coverage(state.getAncestry());
-    snapshot.getManifest().getFrontier().forEach(coverage::addEntry);
+    Coverage coverage = SnapshotStore.computeCoverage(snapshot, state.getLog());
     Map<EntryId, EntryId> descendants = new LinkedHashMap<>();
     for (EntryId tip : state.getAncestry().getTipsAfter(0)) {
       List<EntryId> candidates = state.getAncestry().listPossibleDescendants(tip);
@@ -76,17 +152,21 @@ public final class HiddenAncestors implements SyncComponent {
         descendants.put(tip, first);
       }
     }
-    Comparison comparison = new Comparison(snapshot, descendants);
-    if (!descendants.isEmpty() && !comparison.equals(lastComparison)) {
-      descendants.keySet().forEach(coverage::addEntry);
-      if (areTablesDerivable(snapshot, coverage)) {
-        descendants.forEach(state.getLog()::linkHiddenAncestor);
-        state
-            .getCheckpoints()
-            .repeatComparisons(id -> coversUncomparedTip(id, snapshot, descendants.keySet()));
-      }
-      lastComparison = comparison;
+    return descendants.isEmpty() ? null : new Comparison(snapshot, descendants);
+  }
+
+  /** {@code tables} hold the log up to {@code logEnd}, or are null if they cannot be read. */
+  private void finishComparison(
+      Comparison comparison, @Nullable SnapshotSource tables, long logEnd) {
+    StoredSnapshot snapshot = comparison.snapshot();
+    Set<EntryId> tips = comparison.descendants().keySet();
+    Coverage coverage = SnapshotStore.computeCoverage(snapshot, state.getLog());
+    tips.forEach(coverage::addEntry);
+    if (tables != null && areTablesDerivable(tables, logEnd, snapshot, coverage)) {
+      comparison.descendants().forEach(state.getLog()::linkHiddenAncestor);
+      state.getCheckpoints().repeatComparisons(id -> coversUncomparedTip(id, snapshot, tips));
     }
+    lastComparison = comparison;
   }
 
   /**
@@ -225,30 +305,28 @@ public final class HiddenAncestors implements SyncComponent {
   }
 
   /** Returns whether {@code snapshot} and the commits outside {@code coverage} yield the tables. */
-  private boolean areTablesDerivable(StoredSnapshot snapshot, Coverage coverage) {
+  private boolean areTablesDerivable(
+      SnapshotSource tables, long logEnd, StoredSnapshot snapshot, Coverage coverage) {
     EntryLog log = state.getLog();
     Manifest manifest = snapshot.getManifest();
     SymmetricKey snapshotKey = state.getKeyRing().findKey(manifest.getKeyId());
-    try (SnapshotSource tables = requireNonNull(state.getApplier()).openSnapshot()) {
-      return tables != null
-          && snapshotKey != null
-          && tables.isDerivableFrom(
-              snapshot.listPlaintext(snapshotKey),
-              Frontiers.countCommits(manifest.getFrontier()),
-              visitor ->
-                  LongStream.rangeClosed(coverage.extendPrefix(0, log.getEnd()) + 1, log.getEnd())
-                      .mapToObj(log::getItem)
-                      .filter(item -> item instanceof EntryItem && !coverage.containsItem(item))
-                      .map(item -> ((EntryItem) item).parseEntry(state.getGroupId()))
-                      .filter(entry -> !entry.isControl())
-                      .forEach(
-                          entry ->
-                              visitor.accept(
-                                  entry.getAuthor(),
-                                  decrypt(
-                                      entry.getKeyId(),
-                                      key -> state.getParts().decryptPayload(entry, key)))));
-    }
+    return snapshotKey != null
+        && tables.isDerivableFrom(
+            snapshot.listPlaintext(snapshotKey),
+            Frontiers.countCommits(manifest.getFrontier()),
+            visitor ->
+                LongStream.rangeClosed(coverage.extendPrefix(0, logEnd) + 1, logEnd)
+                    .mapToObj(log::getItem)
+                    .filter(item -> item instanceof EntryItem && !coverage.containsItem(item))
+                    .map(item -> ((EntryItem) item).parseEntry(state.getGroupId()))
+                    .filter(entry -> !entry.isControl())
+                    .forEach(
+                        entry ->
+                            visitor.accept(
+                                entry.getAuthor(),
+                                decrypt(
+                                    entry.getKeyId(),
+                                    key -> state.getParts().decryptPayload(entry, key)))));
   }
 
   private ByteString decrypt(

@@ -479,7 +479,7 @@ public final class LogSender {
               || (item instanceof EntryItem entry
                   && (hiddenAncestors.isRedundantAndUndeliverable(entry)
                       || (!staging && expectedEntries.trySkip(entry, log.getAncestry()))));
-      if (!heldByPeer && !offers.tryReserve(item)) {
+      if (!heldByPeer && (awaitsInference(item) || !offers.tryReserve(item))) {
         sendUnlessEmpty(batch, awaitedPosition);
         return false;
       }
@@ -534,8 +534,16 @@ public final class LogSender {
     unknownPeerTips.forEach(tip -> visitor.accept(tip.chain(), tip.sequence()));
   }
 
+  /**
+   * Returns whether a comparison in the background may yet prove that {@code item} need not be
+   * sent.
+   */
+  private boolean awaitsInference(LogItem item) {
+    return (hiddenAncestors.isInferring() || deletedValues.excludesItem(item))
+        && !hiddenAncestors.inferFromTables();
+  }
+
   private boolean isInsidePeerSnapshot(LogItem item) {
-    hiddenAncestors.inferFromTables();
     peerCoverage.addNewAncestors();
     return peerCoverage.containsItem(item);
   }

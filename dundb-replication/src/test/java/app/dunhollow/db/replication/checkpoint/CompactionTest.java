@@ -87,6 +87,25 @@ class CompactionTest {
   }
 
   @Test
+  void provesInTheBackgroundThatALargeCheckpointHoldsTheOldCommits() {
+    startGroup(3);
+    founder.writeRows("large", 100, 100);
+    group.waitUntilQuiet();
+    member.powerOff();
+    founder.writeRow("later");
+    founder.replica.purge();
+    founder.replica.flush();
+    group.assertWithin(
+        60_000, () -> group.hosts.stream().allMatch(host -> countCommits(host) == 0));
+
+    member.start();
+
+    group.assertWithin(60_000, () -> countCommits(member) == 0);
+    assertThat(member.disk.surveyCount).isOne();
+    assertThat(member.disk.getRows()).isEqualTo(founder.disk.getRows());
+  }
+
+  @Test
   void erasesNothingUntilAMajorityOfTheHostsStoresTheCheckpoint() {
     startGroup(3);
     group.hosts.subList(1, 3).forEach(TestMachine::powerOff);
