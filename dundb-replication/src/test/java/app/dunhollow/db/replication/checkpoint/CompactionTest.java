@@ -56,6 +56,18 @@ class CompactionTest {
   }
 
   @Test
+  void erasesWhileTwoDevicesKeepWriting() {
+    startGroup(3);
+    founder.replica.setRetention(2);
+    for (int index = 0; index < 500; index++) {
+      (index % 2 == 0 ? founder : member).writeRow("busy" + index);
+      group.scheduler.advanceTime(40);
+    }
+
+    assertThat(listMachines()).allMatch(machine -> countCommits(machine) < 250);
+  }
+
+  @Test
   void proposesNothingFurtherInAnIdleGroup() {
     startGroup(3);
     group.scheduler.advanceTime(3 * RETENTION_MILLIS);
@@ -103,6 +115,21 @@ class CompactionTest {
     group.assertWithin(60_000, () -> countCommits(member) == 0);
     assertThat(member.disk.surveyCount).isOne();
     assertThat(member.disk.getRows()).isEqualTo(founder.disk.getRows());
+  }
+
+  @Test
+  void joinerComparesItsSnapshotOnlyAfterItsFirstWrite() {
+    startGroup(1);
+    founder.writeRow(TestDisk.DELETE_PREFIX + "row");
+    group.assertWithin(RETENTION_MILLIS, () -> founder.replica.getCheckpoints().getPendingCount() > 0);
+    group.scheduler.advanceTime(10_000);
+
+    TestMachine joiner = group.startJoin(founder.createInvitation());
+    group.assertWithin(10_000, joiner::isWritable);
+    group.scheduler.advanceTime(1_000);
+
+    assertThat(joiner.replica.getCheckpoints().getPending(0).getReview()).isEqualTo(PendingCheckpoint.Review.OPEN);
+    group.assertWithin(3_000, () -> joiner.replica.getCheckpoints().getPending(0).getReview() == PendingCheckpoint.Review.MATCHED);
   }
 
   @Test
