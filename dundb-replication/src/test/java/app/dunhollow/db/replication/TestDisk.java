@@ -250,91 +250,94 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   public SnapshotSource openSnapshot() {
     List<String> pinnedRows =
         buildsInvalidSnapshots ? List.of("row of an invalid snapshot") : List.copyOf(committedRows);
-    return buildsNoSnapshots ? null : createSource(pinnedRows);
+    return buildsNoSnapshots ? null : new RowSource(pinnedRows);
   }
 
-  private SnapshotSource createSource(List<String> pinnedRows) {
-    return new SnapshotSource() {
-      private final BitSet reproducedIndexes = new BitSet();
+  private final class RowSource implements SnapshotSource {
+    private final List<String> pinnedRows;
+    private final BitSet reproducedIndexes = new BitSet();
 
-      @Override
-      public ByteString writeChunks(Consumer<ByteString> sink) {
-        builtSnapshotCount++;
-        if (exceedsSnapshotLimit) {
-          throw new LimitExceededException("The snapshot is too large");
-        }
-        pinnedRows.forEach(row -> sink.accept(ByteString.copyFromUtf8(row)));
-        return ByteString.copyFromUtf8(
-            (upgraded ? LATER_FORMAT_PREFIX : "") + (buildsInvalidSnapshots ? "invalid" : "valid"));
+    RowSource(List<String> pinnedRows) {
+      this.pinnedRows = pinnedRows;
+    }
+
+    @Override
+    public ByteString writeChunks(Consumer<ByteString> sink) {
+      builtSnapshotCount++;
+      if (exceedsSnapshotLimit) {
+        throw new LimitExceededException("The snapshot is too large");
       }
+      pinnedRows.forEach(row -> sink.accept(ByteString.copyFromUtf8(row)));
+      return ByteString.copyFromUtf8(
+          (upgraded ? LATER_FORMAT_PREFIX : "") + (buildsInvalidSnapshots ? "invalid" : "valid"));
+    }
 
-      @Override
-      public ByteString writeReusableChunks(SnapshotDraft draft) {
-        if (!reusesChunks) {
-          return writeChunks(draft::addChunk);
-        }
-        List<String> baseHashes = readRowHashes(draft.getBase());
-        List<String> hashes = new ArrayList<>();
-        List<String> newRows = new ArrayList<>();
-        reproduceChunks(draft.getBase());
-        for (String row : pinnedRows) {
-          int index = baseHashes.indexOf(hashRow(row));
-          if (index > 0 && (draft.getBase().isStored(index) || reproducedIndexes.get(index))) {
-            draft.reuseChunk(index);
-            hashes.add(hashRow(row));
-          } else {
-            newRows.add(row);
-          }
-        }
-        for (String row : newRows) {
-          draft.addChunk(ByteString.copyFromUtf8(row));
+    @Override
+    public ByteString writeReusableChunks(SnapshotDraft draft) {
+      if (!reusesChunks) {
+        return writeChunks(draft::addChunk);
+      }
+      List<String> baseHashes = readRowHashes(draft.getBase());
+      List<String> hashes = new ArrayList<>();
+      List<String> newRows = new ArrayList<>();
+      reproduceChunks(draft.getBase());
+      for (String row : pinnedRows) {
+        int index = baseHashes.indexOf(hashRow(row));
+        if (index > 0 && (draft.getBase().isStored(index) || reproducedIndexes.get(index))) {
+          draft.reuseChunk(index);
           hashes.add(hashRow(row));
-        }
-        builtSnapshotCount++;
-        return ByteString.copyFromUtf8(
-            (buildsInvalidSnapshots ? "invalid " : "valid ") + String.join(" ", hashes));
-      }
-
-      @Override
-      public void reproduceChunks(SnapshotBase base) {
-        List<String> baseHashes = readRowHashes(base);
-        for (String row : pinnedRows) {
-          int index = baseHashes.indexOf(hashRow(row));
-          if (index > 0 && !base.isStored(index)) {
-            reproducedIndexes.set(index, base.tryStoreChunk(index, ByteString.copyFromUtf8(row)));
-          }
+        } else {
+          newRows.add(row);
         }
       }
-
-      @Override
-      public Map<String, Long> computeTableDigests() {
-        return Map.of("rows", (long) pinnedRows.hashCode());
+      for (String row : newRows) {
+        draft.addChunk(ByteString.copyFromUtf8(row));
+        hashes.add(hashRow(row));
       }
+      builtSnapshotCount++;
+      return ByteString.copyFromUtf8(
+          (buildsInvalidSnapshots ? "invalid " : "valid ") + String.join(" ", hashes));
+    }
 
-      @Override
-      public boolean isDerivableFrom(
-          List<ByteString> chunks,
-          BigInteger commitCount,
-          Consumer<BiConsumer<MachineId, ByteString>> commits) {
-        Set<String> knownRows = new TreeSet<>();
-        chunks.forEach(chunk -> knownRows.add(chunk.toStringUtf8()));
-        commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
-        return knownRows.containsAll(pinnedRows);
+    @Override
+    public void reproduceChunks(SnapshotBase base) {
+      List<String> baseHashes = readRowHashes(base);
+      for (String row : pinnedRows) {
+        int index = baseHashes.indexOf(hashRow(row));
+        if (index > 0 && !base.isStored(index)) {
+          reproducedIndexes.set(index, base.tryStoreChunk(index, ByteString.copyFromUtf8(row)));
+        }
       }
+    }
 
-      @Override
-      public void surveyRows(ByteString header) {
-        surveyCount++;
-      }
+    @Override
+    public Map<String, Long> computeTableDigests() {
+      return Map.of("rows", (long) pinnedRows.hashCode());
+    }
 
-      @Override
-      public TableComparison beginComparison() {
-        return new TestComparison(List.copyOf(committedRows), approvesCheckpoints);
-      }
+    @Override
+    public boolean isDerivableFrom(
+        List<ByteString> chunks,
+        BigInteger commitCount,
+        Consumer<BiConsumer<MachineId, ByteString>> commits) {
+      Set<String> knownRows = new TreeSet<>();
+      chunks.forEach(chunk -> knownRows.add(chunk.toStringUtf8()));
+      commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
+      return knownRows.containsAll(pinnedRows);
+    }
 
-      @Override
-      public void close() {}
-    };
+    @Override
+    public void surveyRows(ByteString header) {
+      surveyCount++;
+    }
+
+    @Override
+    public TableComparison beginComparison() {
+      return new TestComparison(List.copyOf(committedRows), approvesCheckpoints);
+    }
+
+    @Override
+    public void close() {}
   }
 
   private static List<String> readRowHashes(SnapshotBase base) {

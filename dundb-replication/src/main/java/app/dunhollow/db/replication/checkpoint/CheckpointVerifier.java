@@ -35,7 +35,10 @@ final class CheckpointVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointVerifier.class);
   private static final long RETRY_MILLIS = 10_000;
 
-  /** A joiner's first write should not compete with the comparison of the snapshot that it has just merged. */
+  /**
+   * A joiner's first write should not compete with the comparison of the snapshot that it has just
+   * merged.
+   */
   private static final long MERGE_DELAY_MILLIS = 3_000;
 
   /** Each writer waits up to this long per device, so that few certify the same checkpoint. */
@@ -97,7 +100,8 @@ final class CheckpointVerifier {
           && rules.isUsable(pending)
           && snapshot != null
           && snapshot.getObjects().listMissing().isEmpty()
-          && loop.pollDeadline(retryMillis) && hasMergeDelayEnded(pending, snapshot)) {
+          && loop.pollDeadline(retryMillis)
+          && hasMergeDelayEnded(pending, snapshot)) {
         tryCompare(
             snapshot,
             /* checksLog= */ false,
@@ -187,7 +191,8 @@ final class CheckpointVerifier {
 
   private boolean hasMergeDelayEnded(PendingCheckpoint pending, StoredSnapshot snapshot) {
     return !snapshot.getState().getInLog()
-        || loop.pollDeadline(loop.getNowMillis() + MERGE_DELAY_MILLIS - rules.getAgeMillis(pending));
+        || loop.pollDeadline(
+            loop.getNowMillis() + MERGE_DELAY_MILLIS - rules.getAgeMillis(pending));
   }
 
   /** Call once a majority stores the snapshot, because a second writer may not get it before. */

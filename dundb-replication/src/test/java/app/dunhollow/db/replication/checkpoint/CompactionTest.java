@@ -121,15 +121,21 @@ class CompactionTest {
   void joinerComparesItsSnapshotOnlyAfterItsFirstWrite() {
     startGroup(1);
     founder.writeRow(TestDisk.DELETE_PREFIX + "row");
-    group.assertWithin(RETENTION_MILLIS, () -> founder.replica.getCheckpoints().getPendingCount() > 0);
+    group.assertWithin(
+        RETENTION_MILLIS, () -> founder.replica.getCheckpoints().getPendingCount() > 0);
     group.scheduler.advanceTime(10_000);
 
     TestMachine joiner = group.startJoin(founder.createInvitation());
     group.assertWithin(10_000, joiner::isWritable);
     group.scheduler.advanceTime(1_000);
 
-    assertThat(joiner.replica.getCheckpoints().getPending(0).getReview()).isEqualTo(PendingCheckpoint.Review.OPEN);
-    group.assertWithin(3_000, () -> joiner.replica.getCheckpoints().getPending(0).getReview() == PendingCheckpoint.Review.MATCHED);
+    assertThat(joiner.replica.getCheckpoints().getPending(0).getReview())
+        .isEqualTo(PendingCheckpoint.Review.OPEN);
+    group.assertWithin(
+        3_000,
+        () ->
+            joiner.replica.getCheckpoints().getPending(0).getReview()
+                == PendingCheckpoint.Review.MATCHED);
   }
 
   @Test
