@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,10 +210,12 @@ public final class CheckpointStore {
     }
     List<PendingCheckpoint> all = new ArrayList<>(listPending());
     if (all.size() == MAX_PENDING_COUNT) {
-      // The oldest certified ones stay, so that no rate of proposals prevents an erasure.
+      // The oldest usable, certified ones stay, so that no rate of proposals prevents an erasure.
       all.remove(
-          all.stream()
-              .filter(pending -> pending.getCertifiersCount() == 0)
+          Stream.concat(
+                  all.stream()
+                      .filter(pending -> pending.getReview() == PendingCheckpoint.Review.UNUSABLE),
+                  all.stream().filter(pending -> pending.getCertifiersCount() == 0))
               .findFirst()
               .orElse(all.get(all.size() - 1)));
     }
