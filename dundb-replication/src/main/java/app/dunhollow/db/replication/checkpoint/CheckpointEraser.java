@@ -43,6 +43,8 @@ final class CheckpointEraser {
 
   private static final long REVIEW_TOLERANCE_MILLIS = 1_000;
 
+  private static final long PROOF_TIMEOUT_MILLIS = 10_000;
+
   private final ReplicaState state;
   private final EventLoop loop;
   private final CheckpointRules rules;
@@ -109,10 +111,21 @@ final class CheckpointEraser {
             CheckpointStore.getId(pending), PendingCheckpoint.Builder::clearCertifiedAtMillis);
       }
     }
-    if (due != null && possible && rules.isUpToDate()) {
+    if (due != null && possible && rules.isUpToDate() && !awaitsAncestorProof(due)) {
       beginErasure(due, early);
     }
     scheduleReview(reviewDelayMillis);
+  }
+
+  /**
+   * A host that was behind gets the checkpoint as a log item. It could erase its older commits only
+   * with the next one, unless it waits for the proof that this one holds them.
+   */
+  private boolean awaitsAncestorProof(PendingCheckpoint pending) {
+    return state.isHost()
+        && hiddenAncestors.hasUnprovedTip()
+        && !loop.pollDeadline(
+            loop.getNowMillis() + PROOF_TIMEOUT_MILLIS - rules.getAgeMillis(pending));
   }
 
   /**

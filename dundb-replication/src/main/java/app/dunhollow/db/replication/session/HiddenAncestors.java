@@ -116,6 +116,14 @@ public final class HiddenAncestors implements SyncComponent {
     return false;
   }
 
+  /**
+   * On a host: returns whether a snapshot of the log may hold an old tip, and no peer has proved
+   * that yet.
+   */
+  public boolean hasUnprovedTip() {
+    return !createQueries().isEmpty();
+  }
+
   /** Returns whether {@link #inferFromTables} awaits its background thread. */
   public boolean isInferring() {
     return survey != null;

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +66,25 @@ class CompactionTest {
     }
 
     assertThat(listMachines()).allMatch(machine -> countCommits(machine) < 250);
+  }
+
+  @Test
+  void hostsThatAreAllRestoredToBeforeAPurgeEraseAgain() {
+    startGroup(3);
+    List<TestDisk> backups = group.hosts.stream().map(host -> host.disk.copy()).toList();
+    founder.writeRow(TestDisk.DELETE_PREFIX + "row");
+    purge();
+    assertThat(readErasedBeforeMillis(founder)).isNotNull();
+    group.hosts.forEach(TestMachine::powerOff);
+
+    for (int index = 0; index < backups.size(); index++) {
+      group.hosts.get(index).restartWith(backups.get(index));
+    }
+
+    group.assertWithin(
+        60_000, () -> group.hosts.stream().allMatch(host -> countCommits(host) == 0));
+    group.waitUntilQuiet();
+    assertThat(readErasedBeforeMillis(founder)).isNotNull();
   }
 
   @Test
@@ -354,9 +374,7 @@ class CompactionTest {
     Long erasedBeforeMillis = null;
     for (int attempt = 0; erasedBeforeMillis == null; attempt++) {
       assertThat(attempt).isLessThan(1_000);
-      CompletableFuture<StorageStatus> status = junior.replica.requestStorageStatus();
-      group.assertWithin(10_000, status::isDone);
-      erasedBeforeMillis = status.join().erasedBeforeMillis();
+      erasedBeforeMillis = readErasedBeforeMillis(junior);
       group.scheduler.advanceTime(50);
     }
 
@@ -405,6 +423,12 @@ class CompactionTest {
     group.network.isolateMachine(first.transport);
     group.network.isolateMachine(second.transport);
     group.network.healLinks(first.transport, second.transport);
+  }
+
+  private @Nullable Long readErasedBeforeMillis(TestMachine device) {
+    CompletableFuture<StorageStatus> status = device.replica.requestStorageStatus();
+    group.assertWithin(10_000, status::isDone);
+    return status.join().erasedBeforeMillis();
   }
 
   private void purge() {
