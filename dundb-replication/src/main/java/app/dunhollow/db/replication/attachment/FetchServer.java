@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class FetchServer implements AttachmentChannel.Handler {
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
 
+  /** A member's removal ends its running download within this time. */
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
+
   /** The other streams of the group get a turn after this many segments. */
   static final int SEGMENTS_PER_TASK = 8;
 
@@ -27,6 +30,8 @@ final class FetchServer implements AttachmentChannel.Handler {
   private @Nullable CiphertextSource source;
   private int nextIndex;
   private int endIndex;
+  private long checkedAtMillis;
+  private boolean checking;
 
   FetchServer(AttachmentServer server, AttachmentContext context, ServingPolicy policy) {
     this.server = server;
@@ -59,7 +64,11 @@ final class FetchServer implements AttachmentChannel.Handler {
 
   @Override
   public void handleWritable() {
-    if (source == null) {
+    if (source == null || checking) {
+      return;
+    }
+    if (context.getNowMillis() - checkedAtMillis >= CHECK_INTERVAL_MILLIS) {
+      checkPeerAgain();
       return;
     }
     for (int count = 0; nextIndex < endIndex; count++, nextIndex++) {
@@ -103,6 +112,7 @@ final class FetchServer implements AttachmentChannel.Handler {
       refuseFetch(permitted ? Outcome.ARRIVING : Outcome.REFUSED);
       return;
     }
+    checkedAtMillis = context.getNowMillis();
     channel.getStream().markAuthorized();
     channel.getStream().markBulk();
     source = context.sources().apply(requestedId);
@@ -119,6 +129,24 @@ final class FetchServer implements AttachmentChannel.Handler {
                     .setSegmentHashes(needsHashes ? hashes : ByteString.EMPTY)
                     .addAllClaims(context.index().getEntry(requestedId).listClaims())));
     handleWritable();
+  }
+
+  private void checkPeerAgain() {
+    checking = true;
+    policy.checkPeer(
+        channel.getStream().getPeer(),
+        false,
+        permission ->
+            channel.runEvent(
+                () -> {
+                  checking = false;
+                  checkedAtMillis = context.getNowMillis();
+                  if (permission.canFetch()) {
+                    handleWritable();
+                  } else {
+                    refuseFetch(Outcome.REFUSED);
+                  }
+                }));
   }
 
   private Outcome getMissingOutcome() {
