@@ -191,6 +191,10 @@ class AttachmentsTest {
       assertThatThrownBy(() -> other.execute("CREATE TABLE t (" + definition + ")"))
           .isInstanceOf(UnsupportedSchemaException.class);
     }
+    assertThatThrownBy(
+            () -> other.execute("CREATE LOCAL TABLE t (id TEXT PRIMARY KEY, a TEXT ATTACHMENT)"))
+        .isInstanceOf(UnsupportedSchemaException.class)
+        .hasMessageContaining("Local table t");
   }
 
   @Test

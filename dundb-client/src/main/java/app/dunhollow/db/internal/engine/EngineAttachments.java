@@ -16,8 +16,6 @@ import app.dunhollow.db.replication.attachment.AttachmentCache;
 import app.dunhollow.db.replication.attachment.GroupAttachments;
 import app.dunhollow.db.replication.attachment.GroupView;
 import app.dunhollow.db.replication.engine.Replica;
-import app.dunhollow.db.replication.log.ChainId;
-import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.proto.AttachmentMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.tables.AttachmentValues;
@@ -48,6 +46,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
   private List<Object> viewInputs = List.of();
 
   private long replicatedPosition;
+  private boolean deletedByOperator;
 
   /** The result of {@link #listReferencedIds}, until a row changes. */
   private final AtomicReference<@Nullable Object> referencedIds = new AtomicReference<>();
@@ -173,12 +172,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
   void recordCommit(Collection<AttachmentId> ids, int commitCount) {
     ReplicaState state = engine.getReplica().getState();
     state.getUnsignedCommits().appendEntries();
-    long sequence =
-        state.getAncestry().getTips(new ChainId(state.getSelf(), false)).stream()
-            .mapToLong(EntryId::sequence)
-            .max()
-            .orElse(0);
-    getActive().recordCommit(ids, state.getSelf(), sequence + commitCount);
+    getActive().recordCommit(ids, state.getSelf(), GroupView.findOwnSequence(state) + commitCount);
   }
 
   /** Call on the group's executor after each pass of the replica. */
@@ -198,6 +192,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
             status.state(),
             peers,
             state.getDeletion().getStage(),
+            state.getRollbacks().mayHaveClone() ? GroupView.findOwnSequence(state) : -1L,
             state.getCheckpoints().getRecord().getErasedAtMillis());
     if (!inputs.equals(viewInputs)) {
       viewInputs = inputs;
@@ -209,6 +204,13 @@ public final class EngineAttachments implements GroupAttachments.Owner {
       present.doubtHolders();
     }
     replicatedPosition = status.replicatedPosition();
+    boolean deleted =
+        status.lastError() != null
+            && status.lastError().code().equals(ReplicaError.DELETED_BY_OPERATOR_CODE);
+    if (deleted && !deletedByOperator) {
+      present.forgetFleets();
+    }
+    deletedByOperator = deleted;
   }
 
   void handleRowChange() {

@@ -248,10 +248,19 @@ final class AttachmentUploader implements AttachmentSender.Observer {
     }
   }
 
-  /** Without hosts, a copied reference is erased only once no writer has its content. */
+  /**
+   * An erasure is not final for an own commit that this device's sweep does not cover, which may be
+   * a fork. Without hosts, a copied reference is erased only once no writer has its content.
+   */
   private Outcome resolveOutcome(
       AttachmentEntry offered, Outcome latest, Map<MachineId, Outcome> outcomes) {
     GroupView view = requireNonNull(group.getView());
+    if (latest == Outcome.ERASED
+        && offered.isAvailable()
+        && offered.hasMarker(AttachmentEntry.UNCONFIRMED)
+        && !view.sweepRule().isGarbage(offered)) {
+      return Outcome.ABSENT;
+    }
     if (view.hasHosts()
         || offered.isAvailable()
         || (latest != Outcome.ERASED && latest != Outcome.ABSENT)) {

@@ -226,6 +226,19 @@ public final class GroupAttachments {
     updatePendingIds();
   }
 
+  /** Keeps every stored attachment from eviction, because the hosts have erased the group. */
+  public void forgetFleets() {
+    context
+        .executor()
+        .execute(
+            () -> {
+              for (AttachmentEntry entry : index.listEntries()) {
+                index.updateMarkers(entry.id(), each -> each.withoutMarkers(AttachmentEntry.FLEET));
+              }
+              index.syncNames();
+            });
+  }
+
   /**
    * Prepares the departure of this device, which is safe once {@link #isReplicated} holds. Without
    * hosts, another writer must confirm each attachment now, and until the result is cancelled this
@@ -314,10 +327,24 @@ public final class GroupAttachments {
               Set<AttachmentId> referenced =
                   closed || refused.isEmpty() ? null : owner.listReferencedIds();
               if (referenced != null) {
-                refused.removeIf(entry -> referenced.contains(entry.id()));
-                refused.forEach(this::markUnused);
+                refused.forEach(
+                    entry -> {
+                      if (referenced.contains(entry.id())) {
+                        claimAboveFork(entry);
+                      } else {
+                        markUnused(entry);
+                      }
+                    });
               }
             });
+  }
+
+  /** After the restore of a disk image, a new commit can have the sequence of an erased one. */
+  private void claimAboveFork(AttachmentEntry refused) {
+    AttachmentClaim claim = requireNonNull(view).forkClaim();
+    if (claim != null && refused.isComplete() && refused.hasMarker(AttachmentEntry.UNCONFIRMED)) {
+      index.updateMarkers(refused.id(), entry -> entry.withClaims(List.of(claim)));
+    }
   }
 
   private void markUnused(AttachmentEntry refused) {

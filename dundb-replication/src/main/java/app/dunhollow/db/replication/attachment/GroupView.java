@@ -5,7 +5,10 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.PeerNetwork;
 import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.fleet.GroupHosting;
+import app.dunhollow.db.replication.log.ChainId;
+import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.membership.Membership;
+import app.dunhollow.db.replication.proto.AttachmentClaim;
 import app.dunhollow.db.replication.proto.CheckpointState;
 import app.dunhollow.db.replication.proto.DeletionState;
 import app.dunhollow.db.replication.proto.GateRecord;
@@ -18,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the attachments of a device need from its replica, whose executor they must not wait for.
@@ -27,6 +31,8 @@ import java.util.Set;
  * @param devices the other present devices
  * @param writers those of them that can write
  * @param uploaders those of them that could ever write, since a demotion leaves their rows
+ * @param forkClaim if another disk has written with this device's key, a claim above all its
+ *     commits
  * @param connected the peers that have a session, those that carry entries first
  */
 public record GroupView(
@@ -42,7 +48,8 @@ public record GroupView(
     Set<MachineId> uploaders,
     List<MachineId> connected,
     SweepRule sweepRule,
-    long sweptAtMillis) {
+    long sweptAtMillis,
+    @Nullable AttachmentClaim forkClaim) {
   /** {@code state} has a founding record. */
   public static GroupView create(ReplicaState state, List<ConnectedPeer> peers) {
     Membership membership = state.getMembership();
@@ -84,7 +91,19 @@ public record GroupView(
         uploaders,
         connected,
         new SweepRule(checkpoints.getAttachmentSweep()),
-        checkpoints.getErasedAtMillis());
+        checkpoints.getErasedAtMillis(),
+        state.getRollbacks().mayHaveClone()
+            ? AttachmentEntry.createClaim(
+                AttachmentEntry.getFingerprint(state.getSelf()), findOwnSequence(state) + 1)
+            : null);
+  }
+
+  /** Returns the greatest sequence among this device's commits. */
+  public static long findOwnSequence(ReplicaState state) {
+    return state.getAncestry().getTips(new ChainId(state.getSelf(), false)).stream()
+        .mapToLong(EntryId::sequence)
+        .max()
+        .orElse(0);
   }
 
   boolean hasHosts() {

@@ -3,6 +3,7 @@ package app.dunhollow.db.tables.capture;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.error.InvalidSqlException;
+import app.dunhollow.db.error.UnsupportedSchemaException;
 import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -276,6 +277,13 @@ final class LocalSchemaEditor {
   }
 
   private void checkDefinition(Definition definition) {
+    if (definition instanceof Definition.Table table
+        && table.columns().stream().anyMatch(Column::isAttachment)) {
+      throw new UnsupportedSchemaException(
+          "Local table "
+              + table.name()
+              + " cannot have a TEXT ATTACHMENT column, because only replicated rows keep an attachment stored");
+    }
     validator.checkDefinition(definition);
     store.checkChange(new SchemaChange(Version.ZERO, definition, 0, SchemaChange.Action.DEFINE));
   }
