@@ -99,6 +99,8 @@ decision: the options that were tried, their numbers, and what failed.
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Admission control](admission-control.md)
 - [Failover between hosts](host-failover.md)
+- [One retry budget per device](retry-budget.md)
+- [Sessions that outlast an outage](kept-sessions.md)
 - [Repair and rebalancing without a master](fleet-repair.md)
 - [Zones](zones.md)
 - [Placement, and comparing millions of groups](bucket-digests.md)

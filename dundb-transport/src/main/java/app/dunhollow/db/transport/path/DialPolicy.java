@@ -152,6 +152,11 @@ public final class DialPolicy {
     retryBudget.recordFailure(nowMicros);
   }
 
+  /** Records a completed handshake with a host on a short path. */
+  public void recordHostSession() {
+    retryBudget.recordSession();
+  }
+
   public boolean followsHostFailure(long nowMicros) {
     return retryBudget.followsFailure(nowMicros);
   }

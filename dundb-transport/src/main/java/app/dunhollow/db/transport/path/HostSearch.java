@@ -48,6 +48,7 @@ final class HostSearch {
   private final DeadlineTimer attemptTimer;
   private final DeadlineTimer fallbackTimer;
   private final DeadlineTimer connectTimer;
+  private long heldSinceMicros = Long.MAX_VALUE;
   private int ownAttemptCount;
   private int attemptCount;
   private boolean reserved;
@@ -162,11 +163,17 @@ final class HostSearch {
     if (!continuesOnShortPath()) {
       return;
     }
-    if (!reserved
-        && (budget.isHeld(getPriority()) || (search.isDial() && budget.postponesDials()))) {
-      waitForTurn();
+    long nowMicros = getNowMicros();
+    heldSinceMicros = Math.min(heldSinceMicros, nowMicros);
+    long holdEndMicros =
+        Math.min(
+            budget.getHoldEndMicros(getPriority(), search.isDial()),
+            heldSinceMicros + RetryBudget.MAX_HOLD_MICROS);
+    if (!reserved && nowMicros < holdEndMicros) {
+      attemptTimer.runAt(holdEndMicros);
       return;
     }
+    heldSinceMicros = Long.MAX_VALUE;
     if (++ownAttemptCount < OWN_ATTEMPT_COUNT && !budget.isBackingOff()) {
       attemptTimer.runAfter(getAnswerTimeoutMicros());
     } else {

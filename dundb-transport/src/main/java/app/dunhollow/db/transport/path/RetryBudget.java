@@ -46,7 +46,7 @@ final class RetryBudget {
   private static final long HEAD_START_MICROS = 1_500_000;
 
   /** A refusal is not authenticated, so it keeps no other host from an attempt for longer. */
-  private static final long MAX_HOLD_MICROS = 10_000_000;
+  static final long MAX_HOLD_MICROS = 10_000_000;
 
   /** {@code attemptMicros} is when the search last sent a packet, or started. */
   private record Waiting(DialPriority priority, long attemptMicros, long earliestTurnMicros) {}
@@ -68,6 +68,7 @@ final class RetryBudget {
   private int presenceCount;
 
   private volatile long failureMicros = Long.MIN_VALUE / 2;
+  private long dialStartMicros = Long.MIN_VALUE;
   private boolean failureRepeated;
   private int connectionCount;
 
@@ -200,22 +201,27 @@ final class RetryBudget {
     failureRepeated = followsFailure(nowMicros);
     failureMicros = nowMicros;
     if (failureRepeated) {
-      nextTurnMicros =
-          Math.max(
-              nextTurnMicros,
-              nowMicros
-                  + FAILURE_GAP_MICROS
-                  - environment.random().nextInt((int) FAILURE_GAP_MICROS / 2));
+      dialStartMicros =
+          nowMicros
+              + FAILURE_GAP_MICROS
+              - environment.random().nextInt((int) FAILURE_GAP_MICROS / 2);
     }
+  }
+
+  /** Records a completed handshake, which ends the series of answered turns. */
+  synchronized void recordSession() {
+    presenceCount = 0;
   }
 
   boolean followsFailure(long nowMicros) {
     return nowMicros - failureMicros < FAILURE_MEMORY_MICROS;
   }
 
-  /** Returns whether a new dial has no attempts of its own. */
-  synchronized boolean postponesDials() {
-    return failureRepeated && getNowMicros() - failureMicros < FAILURE_GAP_MICROS / 2;
+  /** Returns before when a search with {@code priority} sends no attempt of its own. */
+  synchronized long getHoldEndMicros(DialPriority priority, boolean dials) {
+    return Math.max(
+        priority == DialPriority.HIGH ? Long.MIN_VALUE : holdEndMicros,
+        dials ? dialStartMicros : Long.MIN_VALUE);
   }
 
   /** Returns the number of connections that the searches have started, with the caller's. */

@@ -147,6 +147,7 @@ final class Session implements PathFinder.Listener {
       HostPaths.Path knownPath = search.findHostPath();
       limitRepairs(knownPath == null ? rtt.getMinMicros() : knownPath.roundTripMicros());
       liveness.getHeartbeats().askAtOnce();
+      context.policy().recordHostSession();
       if (!search.isFirstRound()) {
         liveness.assumeCongestion(startMicros);
       }

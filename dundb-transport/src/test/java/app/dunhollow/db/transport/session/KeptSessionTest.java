@@ -7,6 +7,7 @@ import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.packet.Requests;
 import app.dunhollow.db.transport.virtual.Impairments;
 import app.dunhollow.db.transport.wire.DialPurpose;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -160,6 +161,24 @@ class KeptSessionTest extends SlowLinkFixture {
     }
 
     assertThat(dialCount).isLessThan(25);
+  }
+
+  @Test
+  void repeatedFailurePostponesTheDialsOfAllOtherHostsByAtMostThreeSeconds() {
+    List<TestPeer> others = List.of(addServer("b:1"), addServer("c:1"));
+    RecordedStream opened = connectToHost(25);
+    for (int index = 0; index < 2; index++) {
+      virtualNetwork.healAllLinks();
+      scheduler.advanceTime(5_000);
+      virtualNetwork.cutLinks(client.transport, server.transport);
+      waitUntil(() -> opened.suspected, 5_000);
+    }
+
+    others.forEach(other -> client.network.declareHost(other.identity.getId()));
+    List<RecordedStream> dials = others.stream().map(client::open).toList();
+
+    assertThat(waitUntil(() -> dials.stream().allMatch(RecordedStream::isAnswered), 3_100))
+        .isGreaterThan(1_400);
   }
 
   private RecordedStream connectToHost(int delayMillis) {
