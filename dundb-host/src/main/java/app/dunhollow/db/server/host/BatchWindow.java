@@ -1,18 +1,30 @@
 package app.dunhollow.db.server.host;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /**
- * The congestion window of a refill: how many batches may be fetched and validated at once, and how
- * many groups each requests. It halves when devices get slow answers, and otherwise grows. Slow
- * answers have many causes, so half of the cores are guaranteed. See
- * journal/host-reconciliation.md.
+ * The congestion window of a refill: how many batches may be validated at once, and how many groups
+ * each requests. It halves when devices get slow answers, and otherwise grows. Slow answers have
+ * many causes, so half of the cores are guaranteed. See journal/host-reconciliation.md.
  */
 final class BatchWindow {
-  /** Each batch is validated on one core, while as many others are on the network. */
+  /** Each batch is validated on one core. */
   static final int MAX_BATCH_COUNT = 16;
 
   static final int MIN_BATCH_SIZE = 16;
 
   private final int minBatchCount;
+
+  /**
+   * Further batches may be read by their sources or be on the network, which takes no core here.
+   */
+  private final int prefetchCount;
+
+  /** The fetched batches that wait for a core. */
+  private final Queue<Runnable> waitingValidations = new ArrayDeque<>();
+
+  private int validatingCount;
   private int runningCount;
   private double batchLimit;
   private int batchSize = MIN_BATCH_SIZE;
@@ -22,12 +34,13 @@ final class BatchWindow {
   private long lastNumberBeforeDecrease;
 
   BatchWindow(int coreCount) {
+    prefetchCount = Math.min(MAX_BATCH_COUNT, coreCount - 1);
     minBatchCount = Math.max(1, Math.min(MAX_BATCH_COUNT, coreCount / 2));
     batchLimit = minBatchCount;
   }
 
   boolean hasFreeSlot() {
-    return runningCount < (int) batchLimit;
+    return runningCount < (int) batchLimit + prefetchCount;
   }
 
   int getBatchSize() {
@@ -40,8 +53,25 @@ final class BatchWindow {
     return ++startedCount;
   }
 
+  /** Runs {@code validation} once the limit allows it. It must lead to {@link #releaseSlot}. */
+  void queueValidation(Runnable validation) {
+    waitingValidations.add(validation);
+    startValidations();
+  }
+
   void releaseSlot() {
     runningCount--;
+    validatingCount--;
+    startValidations();
+  }
+
+  private void startValidations() {
+    // Without prefetches, the slots already bound the validations.
+    while (!waitingValidations.isEmpty()
+        && (prefetchCount == 0 || validatingCount < (int) batchLimit)) {
+      validatingCount++;
+      waitingValidations.remove().run();
+    }
   }
 
   /** Returns to the smallest window, from which it opens quickly. */

@@ -348,11 +348,13 @@ final class RepairQueue {
             source,
             FleetRequest.newBuilder().setCopy(request),
             response ->
-                storeBatch(
-                    source,
-                    batch,
-                    batchNumber,
-                    requireNonNullElse(response, FleetResponse.getDefaultInstance())));
+                batchWindow.queueValidation(
+                    () ->
+                        storeBatch(
+                            source,
+                            batch,
+                            batchNumber,
+                            requireNonNullElse(response, FleetResponse.getDefaultInstance()))));
   }
 
   private void storeBatch(
