@@ -24,6 +24,8 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +47,12 @@ public final class AttachmentService implements MeterBinder {
   private final @Nullable ObjectBucket bucket;
   private final Scheduler scheduler;
   private final AttachmentRepair repair;
+  private final Set<GroupId> notOwnedIds = ConcurrentHashMap.newKeySet();
   private final long startMillis;
+
+  /** Keeps a running scan of an empty disk from counting as a repair. */
+  private volatile boolean mayHaveFiles;
+
   private final Map<GroupId, Slot> slots = new HashMap<>();
 
   /** The executor of a group, whose first task loads it. */
@@ -69,6 +76,7 @@ public final class AttachmentService implements MeterBinder {
     this.disk = disk;
     this.bucket = bucket;
     this.scheduler = scheduler;
+    mayHaveFiles = !disk.listGroups().isEmpty();
     startMillis = machine.environment().clock().getMonotonicMillis();
     repair = new AttachmentRepair(this, new SerialExecutor(scheduler));
   }
@@ -134,7 +142,10 @@ public final class AttachmentService implements MeterBinder {
   public void handleNotOwned(GroupId groupId) {
     scheduler.execute(
         () -> {
-          if (!readIndex(groupId).isEmpty()) {
+          // The sync loads the group's engine, which calls this again.
+          if (!readIndex(groupId).isEmpty() && notOwnedIds.add(groupId)) {
+            scheduler.schedule(
+                AttachmentRepair.MAX_RETRY_MILLIS, () -> notOwnedIds.remove(groupId));
             repair.syncWithRecordedHosts(groupId);
           }
         });
@@ -158,7 +169,7 @@ public final class AttachmentService implements MeterBinder {
 
   /** Returns how many groups are still to be compared with, or sent to, another host. */
   public int getPendingRepairCount() {
-    return repair.getPendingCount();
+    return mayHaveFiles ? repair.getPendingCount() : 0;
   }
 
   @Override
@@ -180,6 +191,7 @@ public final class AttachmentService implements MeterBinder {
 
   /** Runs {@code task} on the group's attachment executor, or {@code onFailure} if that fails. */
   void runInGroup(GroupId groupId, Consumer<HostedAttachments> task, Runnable onFailure) {
+    mayHaveFiles = true;
     Slot slot;
     synchronized (this) {
       slot = slots.computeIfAbsent(groupId, unused -> new Slot());

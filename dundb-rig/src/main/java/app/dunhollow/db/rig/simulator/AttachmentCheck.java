@@ -350,6 +350,11 @@ final class AttachmentCheck {
   }
 
   private void purgeAndWait() {
+    // A restored device can have joined again while a removal revoked its invitation.
+    devices.removeIf(
+        device ->
+            getReplica(device).getReplica().getState().getMembership().getRole(device.getId())
+                == null);
     hasPurged = true;
     long startMillis = world.scheduler.getWallMillis();
     CompactionWorkload.purge(getFounder());
