@@ -65,4 +65,5 @@ The load devices have no tokens, so that covers the surveys, but no wake or post
 - A device that acknowledges an entry and is killed before it has stored it is not woken until the next change.
 - A refill copies no tokens. If all three owners lose their disks in turn while a group does not change, its devices get no push until their weekly registration. On real processes, a sync in between did not help.
 - A contact on an old session is still lost if that session ends without a suspicion, as by a reset. The next push is then up to a minute late.
+- A sync at an owner that misses the surveys before and after it stays unknown, so the next push waits for the end of the minute. One push took 57 s on real processes, seconds after a host had restarted empty; that cause is inferred.
 - Push is not in the simulator's fault mix. `PushTest` runs the production hosts in virtual time with directed faults.

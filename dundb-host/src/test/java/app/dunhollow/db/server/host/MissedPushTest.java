@@ -95,6 +95,22 @@ class MissedPushTest extends PushFixture {
     writeAndExpect(TOKEN);
   }
 
+  @Test
+  @ExpectedToFail("An owner that misses two surveys in a row counts as down in between")
+  void syncAtAnOwnerBetweenTwoOfItsOutagesEndsTheMinute() {
+    stopDevice(phone);
+    owners.get(0).kill();
+    advanceTime(10_000);
+    writeAndExpect(TOKEN);
+    owners.get(0).start();
+    advanceTime(15_000);
+    syncPhone();
+    owners.get(0).kill();
+    advanceTime(10_000);
+
+    writeAndExpect(TOKEN);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3_000, 12_000, 50_000})
   void syncOnASurvivingSessionEndsTheMinute(int silenceMillis) {
