@@ -17,6 +17,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -196,6 +197,33 @@ class AccountTest extends AccountFleet {
     phone.close();
 
     assertThat(listGroupIds(restoreDevice("restored", key))).containsExactly(groupId);
+  }
+
+  @Test
+  void readerAwaitsADueLevelRaiseUntilATimeout() throws Exception {
+    Device phone = openDevice("phone");
+    phone.getAccount().create();
+    String credential = FleetFiles.readCredential(Path.of(fleet.getClientFile())).encode();
+    Device writer =
+        openDevice("writer", builder -> builder.maxFeatureLevel(1).fleetCredential(credential));
+    Device reader = openDevice("reader", builder -> builder.maxFeatureLevel(1));
+    Group club = writer.createGroup("Club", SCHEMA);
+    joinGroup(reader, club, Role.READER);
+    Group group = joinGroup(phone, club, Role.READER);
+    writer.close();
+    writer = openDevice("writer");
+    waitUntil(() -> group.getStatus().outdatedDeviceIds().size() == 1);
+    writer.close();
+    awaitSynced(phone);
+
+    reader.close();
+    openDevice("reader");
+    waitUntil(() -> group.getStatus().outdatedDeviceIds().isEmpty());
+
+    assertThat(phone.getAccount().awaitSynced(Duration.ofSeconds(1)).synced()).isFalse();
+    assertThat(awaitSynced(phone).uncoveredGroupIds()).containsExactly(group.getId());
+    openDevice("writer");
+    waitUntil(() -> phone.getAccount().getStatus().uncoveredGroupIds().isEmpty());
   }
 
   @Test

@@ -60,6 +60,9 @@ public final class AccountSync {
 
   private static final long RETRY_DELAY_MILLIS = 5_000;
 
+  /** How long a reader waits for a writer, which may be offline, to raise a group's level. */
+  private static final long LEVEL_TIMEOUT_MILLIS = 10_000;
+
   /** A group that needs no update until one of these changes. */
   private record Settled(long membershipVersion, GroupState state, ByteString directoryHash) {}
 
@@ -71,6 +74,7 @@ public final class AccountSync {
   private final Map<GroupId, Settled> settledGroups = new ConcurrentHashMap<>();
   private final Map<GroupId, Supplier<GroupStatus>> directoryExchanges = new HashMap<>();
   private final Set<GroupId> unreplicatedGroups = new HashSet<>();
+  private final Map<GroupId, Long> levelDeadlines = new HashMap<>();
   private final Map<MachineId, Long> firstSeenMillis = new HashMap<>();
   private final Map<GroupId, SyncError> errors = new LinkedHashMap<>();
   private final Set<MachineId> removedDevices = new TreeSet<>();
@@ -214,6 +218,7 @@ public final class AccountSync {
     settledGroups.clear();
     directoryExchanges.clear();
     unreplicatedGroups.clear();
+    levelDeadlines.clear();
     firstSeenMillis.clear();
     errors.clear();
   }
@@ -489,7 +494,20 @@ public final class AccountSync {
     } else if (groupStatus.replicated() || update.soleWriter) {
       unreplicatedGroups.remove(groupId);
     }
-    return update.pending || unreplicatedGroups.contains(groupId) || update.awaitsLevel;
+    boolean awaitsLevel =
+        update.awaitsLevel
+            && (groupStatus.state() == GroupState.WRITABLE || !pollLevelDeadline(groupId));
+    return update.pending || unreplicatedGroups.contains(groupId) || awaitsLevel;
+  }
+
+  private boolean pollLevelDeadline(GroupId groupId) {
+    long deadlineMillis =
+        levelDeadlines.computeIfAbsent(groupId, unused -> getNowMillis() + LEVEL_TIMEOUT_MILLIS);
+    boolean hasPassed = getNowMillis() >= deadlineMillis;
+    if (!hasPassed) {
+      schedulePass(deadlineMillis);
+    }
+    return hasPassed;
   }
 
   private GroupUpdate runUpdate(

@@ -57,7 +57,7 @@ final class GroupUpdate {
   /** The group has no host and no other writer, so it is never replicated. */
   final boolean soleWriter;
 
-  /** The group's level is about to rise, which this device's registration needs. */
+  /** No machine keeps the group below the level that this device's registration needs. */
   final boolean awaitsLevel;
 
   boolean needsDirectoryExchange;
@@ -87,7 +87,6 @@ final class GroupUpdate {
     awaitsLevel =
         level.level() < AccountKeys.LEVEL
             && !alone
-            && membership.isWriter(replica.getId())
             && level.outdatedDevices().isEmpty()
             && level.outdatedHosts().isEmpty();
   }
