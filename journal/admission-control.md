@@ -55,5 +55,5 @@ Where the hosts' three cores went during the overload:
 
 - Commits are never refused, so their backlog after a long overload takes its time: about 10 s after 20 s at three times the capacity.
 - Pings and refusals are outside the controller. When they alone fill a network thread, sessions time out, and their devices add to the storm.
-- A handshake names no group, so the joiners of one group can fill the share of all joins.
+- A handshake named no group, so the joiners of one group could fill the share of all joins. [retry-budget.md](retry-budget.md) has the fix, and the later retry times.
 - `dundb_unsent_bytes` sees a saturated link only for transfers that exceed their first flight.

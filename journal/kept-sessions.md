@@ -66,11 +66,27 @@ I did not trace the last devices. The counters suggest those without UDP, and th
 
 ## Congestion
 
-On separate machines, commit 76cac629 did not recover from a lost zone: each host accepted 5,000 streams a second and refused few, while its packets stayed at 85,000 a second each way. The tunnel probably dropped the rest.
+On separate machines, commit 76cac629 did not recover from a lost zone. Each host accepted 5,000 streams a second and refused few, with 1 ms of queue delay, while its packets stayed at about 85,000 a second
+each way. Only half of a generator's packets arrived. Earlier commits had overloaded the hosts, whose refusals then throttled the devices. **The cause is a guess:** the tunnel dropped packets, each new session was suspected after 1.5 s,
+and flights to all hosts replaced it at once.
+
+To reproduce it, I gave a generator one source address, and from the cut on one queue of 200 ms for all packets in both directions, which drops only datagrams. That patch is not kept. There were 3,000 devices, 4,400 packets a second at rest, 100 ms of
+round trip, and a cut of 40 s. Each cell is one run, on four reserved cores.
+
+| The queue's packets a second | 76cac629 | With the backoff |
+| --- | --- | --- |
+| 9,000, also during the setup | Convergence p99 18 s; normal after 25 s | 20 s; normal after 25 s (9713d8b9) |
+| 6,000 | p50 18 s, p99 56 s | p50 8 s, p99 22 s (270aaabf) |
+
+Neither run shows the livelock. At 6,000, **both versions kept the queue full** until the end, 70 s after the heal, with 7,700 packets a second. The old one's commits had all finished by then, while up to 1.6% of the new one's
+took over 10 s. I did not find out what those packets were. During the cut, these devices sent 2.2 packets a second each, so many must have dialed without the budget.
+
+The first backoff postponed a dial until a turn, whose answer then waited for the upstream's head start. Those delays added up to 7 s, and seed 383173 healed in 11.7 s. A postponement now ends with the flight.
 
 ## What stands in the way
 
 - A host closes a suspected session if its group runs the engine, or if its backlog exceeds the stream's queue.
 - A device without UDP probes with new connections, and often lands on another host.
-- A host cannot see packets that the network drops before it, so admission control does not act on them.
+- A host cannot see packets that the network drops before it, so admission control does not act on them. The share of its handshakes that stay unconfirmed would show them, but a stranger could raise that.
+- A ticket is the only memory of a path. One that arrives through a long queue, or is used up by a session that then fails, makes the next process dial at the old rate. The path should be stored by itself.
 - A restarted host spends its first seconds compiling. All devices find it within a second, because its resets end their sessions.
