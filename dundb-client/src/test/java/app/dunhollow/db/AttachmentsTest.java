@@ -245,6 +245,33 @@ class AttachmentsTest {
   }
 
   @Test
+  void referenceInAPrimaryKeyCountsUntilItsRowIsDeleted() throws Exception {
+    founder.execute("CREATE TABLE albums (name TEXT, photo TEXT, PRIMARY KEY (name, photo))");
+    String copied = addPhoto(founder, PHOTO);
+    String added = founder.getAttachments().addAttachment(new ByteArrayInputStream(PHOTO));
+    founder.execute("INSERT INTO albums VALUES ('a', ?), ('b', ?)", copied, added);
+    founder.execute("DELETE FROM photos");
+
+    purgeAndWait(founder);
+
+    assertThat(readAll(founder, copied)).isEqualTo(PHOTO);
+    founder.exportDatabase(directory.resolve("export.sqlite"));
+    Group copy =
+        devices.openDevice("importer").importGroup("Copy", directory.resolve("export.sqlite"));
+    List<Object> imported = TestDevices.queryColumn(copy, "SELECT photo FROM albums");
+    assertThat(imported).hasSize(2);
+    for (Object reference : imported) {
+      assertThat(readAll(copy, (String) reference)).isEqualTo(PHOTO);
+    }
+
+    founder.execute("DELETE FROM albums");
+    purgeAndWait(founder);
+
+    assertThat(founder.getAttachments().getStatus(copied).localBytes()).isZero();
+    assertThat(founder.getAttachments().getStatus(added).localBytes()).isZero();
+  }
+
+  @Test
   void importOfAnExportHasTheBytesUnderNewReferences() throws IOException {
     List<byte[]> contents =
         List.of(createContent(0), createContent(1 << 20), createContent(2_500_000));
@@ -287,6 +314,16 @@ class AttachmentsTest {
     assertThat(file).doesNotExist();
     reader.exportDatabase(file, false);
     assertThat(file).isNotEmptyFile();
+  }
+
+  private static void purgeAndWait(Group group) throws InterruptedException {
+    Instant start = Instant.now();
+    group.purge();
+    Instant erasedBefore;
+    do {
+      Thread.sleep(20);
+      erasedBefore = group.getStorage().erasedBefore();
+    } while (erasedBefore == null || !erasedBefore.isAfter(start));
   }
 
   private List<Path> listFiles() throws IOException {

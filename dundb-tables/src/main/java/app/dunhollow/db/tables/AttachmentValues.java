@@ -3,6 +3,7 @@ package app.dunhollow.db.tables;
 import app.dunhollow.db.core.attachment.AttachmentId;
 import app.dunhollow.db.core.attachment.AttachmentReference;
 import app.dunhollow.db.core.id.GroupId;
+import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.schema.Affinity;
@@ -11,6 +12,7 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.TableStore;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,7 +30,9 @@ public final class AttachmentValues {
   public static Set<AttachmentReference> listReferences(TableStore store) {
     Set<AttachmentReference> references = new LinkedHashSet<>();
     for (CatalogTable table : store.getCatalog().getVisibleTables()) {
-      for (Column column : table.isLocal() ? List.<Column>of() : table.getValueColumns()) {
+      List<Column> columns = new ArrayList<>(table.getKeyColumns());
+      columns.addAll(table.getValueColumns());
+      for (Column column : table.isLocal() ? List.<Column>of() : columns) {
         if (column.affinity() == Affinity.INTEGER
             || column.affinity() == Affinity.REAL
             || column.isGenerated()) {
@@ -64,11 +68,15 @@ public final class AttachmentValues {
     return references;
   }
 
-  /** Passes the attachments that {@code state} shows, or can show after a late change. */
+  /** Passes the attachments that {@code keyedRow} shows, or can show after a late change. */
   public static void visitReferences(
-      GroupId groupId, RowState state, Consumer<AttachmentId> visitor) {
+      GroupId groupId, KeyedRow keyedRow, Consumer<AttachmentId> visitor) {
+    RowState state = keyedRow.state();
     RetainedRow retained = state.isVisible() ? null : RetainedRow.find(state);
     RowState row = retained == null ? state : state.merge(retained.createRestore(state));
+    if (state.isVisible() || retained != null) {
+      keyedRow.keyValues().forEach(value -> visitValue(groupId, value, visitor));
+    }
     row.base().values().values().forEach(value -> visitValue(groupId, value, visitor));
     row.cells().values().forEach(cell -> visitValue(groupId, cell.value(), visitor));
   }

@@ -12,6 +12,7 @@ import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RetainedRow;
+import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.SchemaChange;
@@ -215,6 +216,9 @@ public final class PayloadEncoder {
       writeVersion(base.floor());
     }
     if (base.hasRow()) {
+      if (row.key().size() >= AttachmentReference.TEXT_LENGTH) {
+        RowKeys.decodeKey(row.key()).forEach(this::collectAttachmentCandidate);
+      }
       writer.writeNumber(base.values().size());
       for (Map.Entry<String, @Nullable Object> value : base.values().entrySet()) {
         writeColumn(value.getKey(), value.getValue());
@@ -256,6 +260,10 @@ public final class PayloadEncoder {
     }
     writer.writeValue(value);
     valueCount++;
+    collectAttachmentCandidate(value);
+  }
+
+  private void collectAttachmentCandidate(@Nullable Object value) {
     if (value instanceof String text && text.startsWith(AttachmentReference.PREFIX)) {
       attachmentCandidates.add(text);
     }

@@ -153,7 +153,7 @@ final class CheckpointComparison implements TableComparison {
 
   private void addCheckpointRow(ByteString tableId, KeyedRow row) {
     AttachmentValues.visitReferences(
-        store.getGroupId(), row.state(), id -> attachments.add(id.getFingerprint()));
+        store.getGroupId(), row, id -> attachments.add(id.getFingerprint()));
     long rowHash = hasher.hashRow(tableId, row.key());
     if (isChanged(rowHash)) {
       hasher.visitChanges(rowHash, row.state(), knownChanges);
