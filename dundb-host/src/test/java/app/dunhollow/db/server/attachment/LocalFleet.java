@@ -40,8 +40,8 @@ final class LocalFleet implements AutoCloseable {
   static final List<String> SCHEMA =
       List.of("CREATE TABLE photos (id TEXT PRIMARY KEY, photo TEXT ATTACHMENT)");
 
-  private final Random random = new Random(1);
-  private final Identity operator = Identity.generate(random);
+  private final Random random;
+  private final Identity operator;
   private final Path root;
   private final List<Identity> keys = new ArrayList<>();
   private final List<FleetHost> listedHosts = new ArrayList<>();
@@ -52,6 +52,13 @@ final class LocalFleet implements AutoCloseable {
   private long quotaBytes = FleetCredential.DEFAULT_QUOTA_BYTES;
 
   LocalFleet(Path root, @Nullable ObjectBucket bucket) throws IOException {
+    this(root, bucket, 1);
+  }
+
+  /** {@code seed} determines the keys of the operator and the hosts. */
+  LocalFleet(Path root, @Nullable ObjectBucket bucket, long seed) throws IOException {
+    random = new Random(seed);
+    operator = Identity.generate(random);
     this.root = root;
     this.bucket = bucket;
     for (int index = 0; index < 4; index++) {
@@ -156,9 +163,13 @@ final class LocalFleet implements AutoCloseable {
     startHost(3);
   }
 
+  String createCredential() {
+    return FleetCredential.create(operator, hostList, quotaBytes, random).encode();
+  }
+
   Device openDevice(String name, UnaryOperator<DeviceBuilder> configure) {
     closeDevice(name);
-    String credential = FleetCredential.create(operator, hostList, quotaBytes, random).encode();
+    String credential = createCredential();
     devices.put(
         name,
         configure.apply(Device.builder(getDirectory(name)).fleetCredential(credential)).open());
