@@ -66,4 +66,6 @@ The load devices have no tokens, so that covers the surveys, but no wake or post
 - A refill copies no tokens. If all three owners lose their disks in turn while a group does not change, its devices get no push until their weekly registration. On real processes, a sync in between did not help.
 - A contact on an old session is still lost if that session ends without a suspicion, as by a reset. The next push is then up to a minute late.
 - A sync at an owner that misses the surveys before and after it stays unknown, so the next push waits for the end of the minute. One push took 57 s on real processes, seconds after a host had restarted empty; that cause is inferred.
+- A restored backup switches to a new key, and the token of its former id stays. In five of five restores on real processes, the device's own first entries woke that token. In one of two other runs, the next change caused no push
+  within 6 s; the inferred cause is that such a push had started the minute, and the idle device had sent nothing since. The device should delete the token under its former key.
 - Push is not in the simulator's fault mix. `PushTest` runs the production hosts in virtual time with directed faults.
