@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.attachment.AttachmentEntry;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -352,9 +353,10 @@ final class AttachmentCheck {
   private void purgeAndWait() {
     // A restored device can have joined again while a removal revoked its invitation.
     devices.removeIf(
-        device ->
-            getReplica(device).getReplica().getState().getMembership().getRole(device.getId())
-                == null);
+        device -> {
+          ReplicaError error = getReplica(device).getReplica().getStatus().lastError();
+          return error != null && error.code().equals("AWAITING_CONFIRMATION");
+        });
     hasPurged = true;
     long startMillis = world.scheduler.getWallMillis();
     CompactionWorkload.purge(getFounder());
