@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -264,6 +265,47 @@ class HostedAttachmentsTest {
         .execute("INSERT INTO photos VALUES ('revived', ?)", deleted);
     waitUntilReplicated(fleet.openDevice("offline", builder -> builder).getGroups().get(0));
     assertThat(readAll(member, deleted)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void restoredDiskImageKeepsAnAttachmentWhoseCommitReusesAnErasedSequence() throws Exception {
+    Group founder = fleet.foundGroup();
+    fleet.joinGroup("member", founder, builder -> builder);
+    fleet.closeDevice("member");
+    Path data = fleet.getDirectory("member");
+    Path image = fleet.getDirectory("image");
+    Directories.copyTree(data, image);
+    Group member = fleet.openDevice("member", builder -> builder).getGroups().get(0);
+    for (int index = 0; index < 5; index++) {
+      member.execute("INSERT INTO photos VALUES (?, NULL)", "row" + index);
+      waitUntilReplicated(member);
+    }
+    waitUntil(() -> founder.query("SELECT id FROM photos").rows().size() == 5);
+    LocalFleet.purgeAndWait(founder);
+    fleet.closeDevice("member");
+    // The present records of the restore detector stay, so that the device keeps its key.
+    try (Stream<Path> files = Files.walk(data)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path saved = image.resolve(data.relativize(file));
+        if (!file.getFileName().toString().startsWith("restore-")) {
+          Files.delete(file);
+          if (Files.exists(saved)) {
+            Files.copy(saved, file);
+          }
+        }
+      }
+    }
+
+    Group offline =
+        fleet
+            .openDevice("member", builder -> builder.proxy("socks5://" + fleet.getUnusedAddress()))
+            .getGroups()
+            .get(0);
+    String reference = addPhoto(offline, "forked", PHOTO);
+    waitUntilReplicated(fleet.openDevice("member", builder -> builder).getGroups().get(0));
+    fleet.closeDevice("member");
+
+    assertThat(readAll(founder, reference)).isEqualTo(PHOTO);
   }
 
   @Test
