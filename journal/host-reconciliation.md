@@ -36,6 +36,16 @@ Counting the loads on real processes then showed two more causes, in the seconds
   Reconnects now wait for the poll too, which left about 140 loads. The test in virtual time does not reproduce that order; the evidence is one run each.
 - The dials of devices fill the hosts' sockets, so that polls failed, and the hosts counted each other as lost three times in 7 s. An owner that has reported load now gets a second poll. A lost zone has reported none, and is noticed as soon as before.
 
+**Neither shortened the restart.** Three hosts of 2 cores with 20,000 devices were killed and restarted, with and without both changes at the same time, twice. The generators took 6 of their 10 cores, had turns of up to 0.8 s, and lacked descriptors.
+
+| Convergence from the restart, p50 / p99, s | Without | With |
+| --- | --- | --- |
+| No steal | 11.8 / 19.5 | 12.1 / 20.6 |
+| 1.6 cores of steal | 18.3 / 26.9 | 18.3 / 26.1 |
+
+The hosts were ready after 2-3 s, and then saturated for 20 s. **A third of that was the JIT compilers**, and the rest is handshakes and head loads in code that is not yet compiled. A region has 2.3 times as many devices per core, but four times the cores
+for the same compilation; [there](region-runs.md) the p99 was 36 s at half of the peak, before these two changes. The goal of 20 s is missed. The next things to try are a cache of compiled profiles, and fewer hosts dialed per device.
+
 ## A refill
 
 Whole groups were already copied in batches. The rate of 8 MB/s came from the window: any tenth of the answers above 20 ms, which a collector's pause causes, held it at one batch of 16 groups. It now keeps half of the cores.
@@ -52,6 +62,9 @@ Three hosts, 8,000 devices, 200-270 commits and reconnects a second; a seventh o
 
 **The goal of 50 MB/s at 20% more p99 is not shown.** The first 10 s are the failover of that host's devices, with a p99 of 2-5 s. In the next 10 s commits had a p99 of 110-120 ms against 63-110 before, and reconnects 577, the hedge delay, since
 the benchmark does not separate the refilled host's own groups. A copy's time goes to signatures (55%: one per member's chain and one per admission), building its records (25%), and storing and measuring it (20%).
+On [separate machines](region-runs.md), at half of the peak, the refill ran at 23 MB/s, and validation was under a quarter of that host's samples. I infer that its four slots mostly waited for their sources. So further batches, one per core, are now fetched
+while the window's are validated. **That gain is not measured**; loopback has no such wait.
+
 Copying groups with erased commits in batches is not built, and most groups will have some after a month.
 
 ## A third copy that was lost with its sender

@@ -49,7 +49,7 @@ A count by kind then showed what was left. Of the packets to devices, 40% are he
 records by itself that the host has what it has sent. That took the packets to devices from 26,900 to 21,500 and those from them from 16,100 to 12,200, in one run on another machine, before which the transport's reconnect also became shorter.
 Its CPU time was not measured by itself. A device of 42a1f311 still sends them.
 
-At 2.4 cores, a region needs 36 of the 48 that it has without one zone, before the burst's 23 and whatever its network costs in the kernel. **By this extrapolation the peak fits on six hosts, and the peak with the burst does not.**
+At 2.4 cores, a region needs 36 of the 48 that it has without one zone, before the burst's 23 and whatever its network costs in the kernel. [On separate machines](region-runs.md), nine JVMs took 4.2-4.7 cores each at 94% of the peak, beside their kernels' share. **So the peak does not yet fit on six hosts.**
 
 ## The fsync interval
 
@@ -72,5 +72,6 @@ An earlier run on a busy machine was as bad. No allocation stalled. I did not se
 ## What stands in the way
 
 1. Heartbeats are the largest kind of packet. Fewer would delay a device's notice of a lost host beyond 4 s.
-2. A load of the head is one seek over all levels and two point reads, 90 µs. One packed record would have to be rewritten by each commit, and be invalidated by an older release, for 3%. It was not built.
+2. A load of the head is one seek over all levels and a point read, 90 µs. One packed record would have to be rewritten by each commit, and be invalidated by an older release, for 3% here, so I did not build it. That was
+   the wrong machine to decide on. With 134,000 groups per host, on separate machines, loads are still 14% of the samples (18% before the cache), and half of that is the seek. It is the next thing to build.
 3. All else is flat: [the single costs](fleet-costs.md) stay at two to three times their goals.
