@@ -21,9 +21,7 @@ import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +39,9 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
               prefix + " opening",
               stream.getPeer(),
               OpeningMessage.parse(opening).message(),
-              new HashMap<>());
-          return traceListener(prefix, stream.getPeer(), acceptor.acceptStream(stream, opening));
+              new GroupSlots(getGroup(opening)));
+          return traceListener(
+              prefix, getGroup(opening), stream.getPeer(), acceptor.acceptStream(stream, opening));
         });
   }
 
@@ -55,7 +54,11 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
     }
     String prefix = formatPrefix(firstOpening, " <d- ", peer.id());
     printLine(prefix, "dialing " + priority);
-    return network.openStream(peer, priority, opening, traceListener(prefix, peer.id(), listener));
+    return network.openStream(
+        peer,
+        priority,
+        opening,
+        traceListener(prefix, getGroup(firstOpening), peer.id(), listener));
   }
 
   @Override
@@ -93,9 +96,10 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
     return network.openLocalPort();
   }
 
-  private StreamListener traceListener(String prefix, MachineId peer, StreamListener listener) {
+  private StreamListener traceListener(
+      String prefix, SimulatedGroup group, MachineId peer, StreamListener listener) {
     return new StreamListener() {
-      private final Map<SimulatedGroup, CommitSlots> slots = new HashMap<>();
+      private final GroupSlots slots = new GroupSlots(group);
       private boolean hasReceived;
 
       @Override
@@ -152,19 +156,29 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
   }
 
   private String formatPrefix(ByteString opening, String arrow, MachineId peer) {
-    SimulatedGroup group = machine.world.getGroup(OpeningMessage.parse(opening).groupId());
-    return machine + group.nameSuffix + arrow + formatId(peer.bytes());
+    return machine + getGroup(opening).nameSuffix + arrow + formatId(peer.bytes());
+  }
+
+  private SimulatedGroup getGroup(ByteString opening) {
+    return machine.world.getGroup(OpeningMessage.parse(opening).groupId());
+  }
+
+  /** What restores the shortened entries of one stream. */
+  private record GroupSlots(SimulatedGroup group, CommitSlots slots) {
+    GroupSlots(SimulatedGroup group) {
+      this(group, new CommitSlots(group.getId()));
+    }
   }
 
   private void recordMessage(
-      String prefix, MachineId sender, ByteString message, Map<SimulatedGroup, CommitSlots> slots) {
+      String prefix, MachineId sender, ByteString message, GroupSlots slots) {
     machine.recordSyncMessage(sender, message.size());
     if (machine.world.trace.isPrinting()) {
       printLine(prefix, describeMessage(message, slots) + " bytes=" + message.size());
     }
   }
 
-  private String describeMessage(ByteString bytes, Map<SimulatedGroup, CommitSlots> slots) {
+  private String describeMessage(ByteString bytes, GroupSlots slots) {
     SyncMessage message = RefusedInputException.parseInput(SyncMessage.parser(), bytes);
     return message.getKindCase()
         + switch (message.getKindCase()) {
@@ -198,19 +212,15 @@ record TracingNetwork(PeerNetwork network, SimulatedMachine machine) implements 
         + formatCount("unproved", state.getSummary().getUnprovedCount());
   }
 
-  private String describeWrites(List<ByteString> entries, Map<SimulatedGroup, CommitSlots> slots) {
+  private String describeWrites(List<ByteString> entries, GroupSlots slots) {
     List<Integer> numbers = new ArrayList<>();
-    for (SimulatedGroup group : machine.world.groups) {
-      for (ByteString received : entries) {
-        ByteString entry =
-            slots
-                .computeIfAbsent(group, key -> new CommitSlots(key.getId()))
-                .restoreEntry(received);
-        group
-            .ledger
-            .findWrite(Entry.parse(group.getId(), entry).getId().hash())
-            .ifPresent(write -> numbers.add(write.number()));
-      }
+    SimulatedGroup group = slots.group();
+    for (ByteString received : entries) {
+      ByteString entry = slots.slots().restoreEntry(received);
+      group
+          .ledger
+          .findWrite(Entry.parse(group.getId(), entry).getId().hash())
+          .ifPresent(write -> numbers.add(write.number()));
     }
     return formatFlag("writes=" + numbers, !numbers.isEmpty());
   }
