@@ -28,15 +28,64 @@ Only the chosen ones were built.
 
 ## Evidence
 
-About 1,100 seeds with `COMPACTION` lost and revived nothing. Three of them failed otherwise: a loop of reviews on a host without a peer's clock,
-[a late heal](bugs/corrupt-shared-object-blocks-download.md), and [two commits that survived a purge](bugs/unlinked-commits-survive-purge.md). The goal is 50,000.
-The fault test with `--retention-s 2` (12 devices, 4 rounds, 1,667 acknowledged writes) had no violation, and all 5 groups had erased commits.
+The first 2,200 seeds with `COMPACTION` found a loop of reviews on a host without a peer's clock, [a late heal](bugs/corrupt-shared-object-blocks-download.md),
+[two commits that survived a purge](bugs/unlinked-commits-survive-purge.md), [an early certificate](bugs/builder-outwaits-verifier.md), and six failures for which commit 4aea8ef0 disabled checkpoints.
+These are the causes of those and of the later ones. A seed takes another course on each commit.
+
+| Seed | Cause | Outcome |
+| --- | --- | --- |
+| 43300891 | [A replaced snapshot item](bugs/replaced-item-erases-later-commit.md) | Fixed |
+| 43301069 | [A wrong inferred ancestor](bugs/inferred-ancestor-joins-branches.md) | Fixed |
+| 43300194, 30762 | A demoted writer's refused notices counted as unsent writes. | It discards them. |
+| 44000569 | A host's engine asked a joiner for a checkpoint, and its head record did not. | Neither asks. |
+| 44012049 | A passive peer named an entry in a corrupt packed block, so the device was never caught up. | Such an entry counts as possibly held. |
+| 49 | Seven unusable checkpoints filled the pending list, so a device never erased and kept proposing. | Those are replaced first. |
+| 43200820, 43300880 | Probably the tie between two snapshots that 10fc6128 fixed; neither failed again. | |
+| 43300693, 50458, 50705 | The simulator: a damaged device reports its failure until the rebuild; a junior admin confirmed a device; the trace decoded a stream with every group. | Corrected |
+| 20197, 39320142 | Late heals that no longer reproduce | Not diagnosed |
+| 44000174, 44005333, 44010812, 44012090 | Heals of 10.1 to 13.1 s with delays of 660 to 1,800 ms; the third has no checkpoint. | Not diagnosed |
+
+SEEDCOUNT
+
+The fault test with `--retention-s 2` and 12 devices had no violation in three runs, with 1,667, 2,690 and 2,078 acknowledged writes.
 
 | Planted fault | Failing seeds of 22 with `COMPACTION`, all by `ERASURE_LOSES_NOTHING` |
 | --- | --- |
 | `erasure-before-certificate` | 22 |
 | `erasure-before-majority` | 7 |
 | `unverified-checkpoint` | 3 |
+
+`CompactedSizeTest` with 1,000,000 upserts of 20,000 rows, one host and two devices; one run on a busy machine, where the compaction took 65 s:
+
+| Files of | Before | After | Goal |
+| --- | --- | --- | --- |
+| A device | 652 MB | 42.9 MB | 52.2 MB: 3 times plain SQLite (4.06 MB), and 40 bytes per commit |
+| The host | 559 MB | 34.8 MB | 43.0 MB: twice the snapshot (1.52 MB), and 40 bytes per commit |
+
+## Costs
+
+One client updates skewed keys of 20,000 rows over HTTP, one write at a time. Three hosts, two devices and the client share four reserved cores of a busy machine, with at most 0.06 cores of steal.
+The client used 0.2 cores. These are the last two of three alternating pairs of 14 s; in the first, the JIT compiler still ran (290 and 232 commits/s).
+
+| Retention period | Commits/s | p50 / p99 / slowest, ms | CPU per commit of all hosts; of the author, ms |
+| --- | --- | --- | --- |
+| 30 days, so no checkpoint during the run | 777, 749 | 1.1 / 5 / 28 | 1.3; 1.0 |
+| 4 s, so a checkpoint every 1 to 2 s | 524, 486 | 1.4 / 9 / 110 | 2.2; 1.9 |
+
+A purge of a group of 1,000 rows cost the three hosts 90 to 123 ms together, with the rewrite of their files and the polls of its status (three rounds of 30 groups).
+If each of a region's 6M groups had a checkpoint every 7.5 days, that would be about one core.
+
+With 300,000 rows, of which 100,000 with text keys were deleted, a purge took 24 s, and the second writer's slowest write 0.5 s. A device that had missed the deletes blocked its writes for 4.4 s.
+
+**The rewrite of a host's files** took 43 s for 4.2 GB in 40,000 groups, on four reserved cores and a shared disk, in one run. A probe made 200 synced batches and 50 scans of a group per second.
+
+| | Cores | Written / read, MB/s | Batch, p50 / p99 / slowest, ms | Scan |
+| --- | --- | --- | --- | --- |
+| Before; after | 0.17; 0.13 | 2 / 7 | 0.9 / 3.8 / 8; 0.7 / 4.3 / 27 | 1.6 / 3.3 / 21; 1.6 / 6.5 / 16 |
+| During | 0.72 | 152 / 147 | 0.7 / 4.0 / 28 | 1.4 / 4.4 / 528 |
+
+At 2% of the time, that is 0.01 cores and 3 MB/s. From about 170 GB on, the daily rewrite takes more: 5% of the time at 400 GB, by extrapolation. The slowest scan probably deleted the
+obsolete files, which RocksDB now leaves to a background thread; that was not measured again.
 
 ## Wrong guesses
 
@@ -47,7 +96,10 @@ The fault test with `--retention-s 2` (12 devices, 4 rounds, 1,667 acknowledged 
 
 ## Open
 
-- **Keys of deleted rows**, and an update that is later than its row's concurrent deletion, stay in the tombstone. Snapshot format 5 reserves a kind of base for a hashed key.
-  Hashing changes a row's position and digest, so all devices must do it at the same checkpoint, and a merge must look a key up in both forms.
+- An update that is later than its row's concurrent deletion stays in the tombstone, with its key. [Other keys are hashed](hashed-keys.md).
+- A returning device applies the hashed keys of a snapshot one by one, at about 40 µs each. Batches would shorten that wait.
+- A removed device counts its unsent notices as writes, so `forget(false)` can refuse. Only a demoted one discards them.
+- Without hosts, the most senior admin's certificate is no proof if another device of that admin has meanwhile removed the certifier and demoted the other holders. Their checkpoint should then be delivered after a promotion, which is not tested.
 - A refilled host gets no packed ids, and copies a compacted group by a session instead of in bulk.
-- A device's rewrite of its file blocks its writes, and so does the inference of old commits' order after a snapshot merge.
+- A device's rewrite of its file blocks its writes.
+- The simulator runs about one seed per second on five threads. Its profile is flat: 17% for the rewrites of the devices' files, and no other part above 10%.
