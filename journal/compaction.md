@@ -42,17 +42,20 @@ These are the causes of those and of the later ones. A seed takes another course
 | 49 | Seven unusable checkpoints filled the pending list, so a device never erased and kept proposing. | Those are replaced first. |
 | 43200820, 43300880 | Probably the tie between two snapshots that 10fc6128 fixed; neither failed again. | |
 | 43300693, 50458, 50705 | The simulator: a damaged device reports its failure until the rebuild; a junior admin confirmed a device; the trace decoded a stream with every group. | Corrected |
+| 50705 with that trace, 382186 | A synced clone joins again; in the first, its original had left. | A known issue |
+| 44022665, 44022767 | A former host loaded its engine without end, to find the hosts for its attachments. | At most once a minute |
 | 20197, 39320142 | Late heals that no longer reproduce | Not diagnosed |
 | 44000174, 44005333, 44010812, 44012090 | Heals of 10.1 to 13.1 s with delays of 660 to 1,800 ms; the third has no checkpoint. | Not diagnosed |
 
-SEEDCOUNT
+**4,985 further seeds ran on successive versions, against a goal of 50,000. None lost a write or revived a row**, and 9 failed otherwise. About 500 of them had no `COMPACTION`; two batches
+that were stopped, one for a fault of an unreleased change and one for the endless seeds, are not counted.
 
 The fault test with `--retention-s 2` and 12 devices had no violation in three runs, with 1,667, 2,690 and 2,078 acknowledged writes.
 
-| Planted fault | Failing seeds of 22 with `COMPACTION`, all by `ERASURE_LOSES_NOTHING` |
+| Planted fault | Failing seeds of 21 with `COMPACTION`, all by `ERASURE_LOSES_NOTHING` |
 | --- | --- |
-| `erasure-before-certificate` | 22 |
-| `erasure-before-majority` | 7 |
+| `erasure-before-certificate` | 21 |
+| `erasure-before-majority` | 10 |
 | `unverified-checkpoint` | 3 |
 
 `CompactedSizeTest` with 1,000,000 upserts of 20,000 rows, one host and two devices; one run on a busy machine, where the compaction took 65 s:

@@ -135,6 +135,16 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "Heals at 1,800 ms take 10.8 and 12.3 s, and two synced clones join again; not diagnosed")
+  void seedsFromTheSearchWithCheckpointsPass() {
+    assertThat(
+            LongStream.of(44005333, 44010812, 50705, 382186)
+                .mapToObj(seed -> runCommand("--first-seed", Long.toString(seed), "--seeds", "1")))
+        .allMatch(output -> output.contains("1 seeds, 0 failed"));
+  }
+
+  @Test
   void seedReplaysExactlyWithAndWithoutTrace(@TempDir Path directory) {
     Set<Feature> features = EnumSet.allOf(Feature.class);
     List<String> firstTrace = new ArrayList<>();
