@@ -118,3 +118,5 @@ Each patch ran on the 17 of seeds 1-200 that enable `ACCOUNTS`, without other fe
 - A device can add a key while it runs (`DeviceNetworks.addKey`). `Group.removeDevice` of a copy should use that too, which closes the known issue for a live original.
 - A copy that started before its original's removal is a device of its own, and stays. Nothing tells it from the owner's restored backup.
 - The simulator's scenario has no dormant groups, restored backups or purges, and one step per heal. `AccountTest` and `AccountRemovalTest` cover the last two.
+- A restore in a new JVM took up to 1.30 s of its 0.89 s budget, in 5 runs with a median of 0.80 s.
+- `AccountTest.keyRestoresEveryGroupWithItsMemberAndRoleWhileNobodyIsOnline` once found an uncovered group in a synced account. The likely cause is fixed: a reader did not await a due level raise. That failure was never reproduced.
