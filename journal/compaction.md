@@ -47,7 +47,7 @@ These are the causes of those and of the later ones. A seed takes another course
 | 20197, 39320142 | Late heals that no longer reproduce | Not diagnosed |
 | 44000174, 44005333, 44010812, 44012090 | Heals of 10.1 to 13.1 s with delays of 660 to 1,800 ms; the third has no checkpoint. | Not diagnosed |
 
-**4,985 further seeds ran on successive versions, against a goal of 50,000. None lost a write or revived a row**, and 9 failed otherwise. About 500 of them had no `COMPACTION`; two batches
+**5,488 further seeds ran on successive versions, against a goal of 50,000. None lost a write or revived a row**, and 9 failed otherwise. About 500 of them had no `COMPACTION`; two batches
 that were stopped, one for a fault of an unreleased change and one for the endless seeds, are not counted.
 
 The fault test with `--retention-s 2` and 12 devices had no violation in three runs, with 1,667, 2,690 and 2,078 acknowledged writes.
