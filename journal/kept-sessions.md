@@ -58,6 +58,7 @@ So the goal of 10 s was met in one run, and is **missed** in general, at 5,000 d
 | --- | --- | --- |
 | One host paused for 25 s, 12,000 devices (91d85ed6) | Worst 5 s: join p99 1.3 s, commit p99 5.3 s. Nothing unfinished, and normal 5 s after the return. | 2 s: met at this load |
 | About 2.8 times the estimated capacity for 40 s (91d85ed6) | All joins, with a p99 of 0.6 to 1.7 s; 87 to 100% of the commits; 3 to 30% of the reconnects. From 5 s afterward, no p99 exceeded 0.6 s. | Met, but the capacity was only extrapolated from 2.2 cores. |
+| All 15,000 devices cut off for 120 s (270aaabf) | Convergence p50 17 s, p99 22 s. The time to reconnect was not measured separately. | 20 s: **missed** |
 | All hosts killed, 15,000 devices (76cac629) | Convergence p50 27 s, p99 38 s, from their start | 20 s: **missed** |
 
 **Where a heal's time goes**, in the hosts' samples of the fourth row of the first table: network threads 43%, of which sending is 9 and TCP about 10; compilers 28%; workers 19%; the collector 4%. The hosts were never idle.
