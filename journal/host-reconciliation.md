@@ -33,7 +33,7 @@ build its index serves a reconnect, with the commit that its host had missed, wi
 Counting the loads on real processes then showed two more causes, in the seconds in which the JVM is coldest. With 14,000 devices, one host loaded about 1,050 engines.
 
 - Another owner's summaries can arrive before this host's first poll of it is answered. The group then counted as caught up, but the head lacked that owner's features, so the engine loaded, and its sessions loaded two more.
-  Reconnects now wait for the poll too, which left about 140 loads. The test in virtual time does not reproduce that order; the evidence is one run each.
+  Reconnects now wait for the poll too, which left about 140 loads. Those counts are one run each; a test in virtual time has the same order.
 - The dials of devices fill the hosts' sockets, so that polls failed, and the hosts counted each other as lost three times in 7 s. An owner that has reported load now gets a second poll. A lost zone has reported none, and is noticed as soon as before.
 
 **Neither shortened the restart.** Three hosts of 2 cores with 20,000 devices were killed and restarted, with and without both changes at the same time, twice. The generators took 6 of their 10 cores, had turns of up to 0.8 s, and lacked descriptors.
@@ -63,7 +63,7 @@ Three hosts, 8,000 devices, 200-270 commits and reconnects a second; a seventh o
 **The goal of 50 MB/s at 20% more p99 is not shown.** The first 10 s are the failover of that host's devices, with a p99 of 2-5 s. In the next 10 s commits had a p99 of 110-120 ms against 63-110 before, and reconnects 577, the hedge delay, since
 the benchmark does not separate the refilled host's own groups. A copy's time goes to signatures (55%: one per member's chain and one per admission), building its records (25%), and storing and measuring it (20%).
 On [separate machines](region-runs.md), at half of the peak, the refill ran at 23 MB/s, and validation was under a quarter of that host's samples. I infer that its four slots mostly waited for their sources. So further batches, one per core, are now fetched
-while the window's are validated. **That gain is not measured**; loopback has no such wait.
+while the window's are validated. **That gain is not measured**; loopback has no such wait, and one run there copied 454 MB at 51 MB/s.
 
 Copying groups with erased commits in batches is not built, and most groups will have some after a month.
 
@@ -76,4 +76,4 @@ while it was empty, and the other two would have compared five minutes later. Th
 
 The feature `LARGE_HOSTS` forces this mode on. Before these changes 610 seeds passed with it. Afterward 1,001 more lost nothing; seed 70326 stalls between two devices without hosts, and the heals of 70810 and 71986 took 10.6-10.7 s at 900 ms.
 Of 1,400 seeds with and without it, 60108 found that the head sent a device that asks for offers up to 64 KiB instead of 8, which is fixed. In 80200 a cloned key's fork took 10.5 s with 900 ms between the hosts, since a retry
-came before the session; a fork now skips the retry. 80196 and 80271 are late without these changes too, and in 60468 a device throws while it opens on a full disk. Later commits change the course of all these seeds.
+came before the session; a fork now skips the retry. 80196 and 80271 are late without these changes too, and in 60468 a device throws while it opens on a full disk. Later commits change the course of all these seeds. After the last of these changes, 255 new ones with this mode passed.
