@@ -176,3 +176,32 @@ Only 270,000 of the hosts' 650,000 packets a second reached a flow that was stil
 
 I changed two things at once, which was a mistake. The generators had turns of 2 to 5 s, so they may have abandoned each handshake before they read its answer. Or the new dial has a fault that sustains itself.
 **The next question** is which: the same events, with 28 generators of 8 cores.
+
+### The answer: congestion collapse in front of the hosts
+
+Commit 3bd760be, which also has the backoff for young sessions, with 28 generators of 8 cores on EPYC 7003. One run; an earlier attempt was wasted, because I gave it a start time in the past.
+Before the first fault the hosts lost at most 1.2 cores to steal. The generators' longest turn stayed below 1 s, so **they were not the cause**: the fleet collapsed in the same way.
+[Capacity](../docs/capacity.md#a-region) has the results. The later events ran inside that collapse, and say nothing by themselves. No replicated write of the 400,000 groups was lost.
+
+| Thousand packets a second | Generators send | Hosts receive | Hosts send | A host's cores: user; kernel and tunnel; idle |
+| --- | --- | --- | --- | --- |
+| No event | About 95 | 113, including each other's | 258 | 1.7; 1.8; 4.1 |
+| 30 s after the zone's return | 1,160 | 680 | 670 | 4.1; 2.2; 1.3 |
+
+So about 40% of the packets never reached a host's socket. I captured 12 s of one generator's packets, shortly after the restart of all hosts, and followed 23 flows:
+
+- **Answers came seconds late,** often 3 to 10 s after the flight, and after the device had given up that socket. The hosts had no waiting work in the previous run, and the restart also delayed them here, so the queue is
+  probably the tunnel's. I did not measure it there.
+- Flights were a quarter of the packets sent, and over half of those had 1,200 bytes. One flow repeated its flight every 0.5 s, ten times, without any backoff.
+- TCP was another third, with 5,300 new connections a second for 10,000 devices, although only a tenth need it. The generator held 14,000 TCP sockets, and lacked descriptors.
+
+**Commit 96ce0301 recovered from the same event, so this is a regression,** although that run had faster processors. My explanation is that its hosts were the bottleneck, so they refused dials and named retry times. Cheaper handshakes moved
+the bottleneck in front of the hosts, where admission control sees nothing. Neither a local run behind a packet limit nor the simulator reproduces it; [kept sessions](kept-sessions.md#congestion) has that attempt, which had no long queue.
+
+What to try, in order:
+
+1. Reproduce it locally with a shared queue of several seconds in front of the hosts.
+2. On the device, double the timeout of each unanswered flight, keep its socket open for a late answer, and charge every flight and connection to the retry budget.
+3. On the host, treat a rising share of handshakes that are never confirmed as overload, and refuse with a retry time.
+
+An idle connection also costs a host 0.5 packets a second, which is two thirds of all that it sends at this load. These runs took 413 core-hours.
