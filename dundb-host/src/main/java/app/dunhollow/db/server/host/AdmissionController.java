@@ -6,6 +6,7 @@ import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.transport.session.GroupBuckets;
 import app.dunhollow.db.transport.session.HandshakeAdmission;
+import app.dunhollow.db.transport.stream.HandshakeObserver;
 import app.dunhollow.db.transport.wire.DialPurpose;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * Decides when the work of devices starts, so that the queues of the host's threads stay short and
  * started work finishes. Below the target delay, all work starts at once. Above it, work waits
  * here, and leaves at the {@link AdmissionRate} in weighted fair order. Only handshakes are
- * refused; flow control bounds what streams can queue. See journal/admission-control.md.
+ * refused; flow control bounds what streams can queue. A {@link HandshakeThrottle} refuses them too
+ * while the network in front of the host is congested. See journal/admission-control.md.
  * Thread-safe.
  */
 final class AdmissionController implements HandshakeAdmission, MeterBinder {
@@ -64,6 +66,9 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   /** For this long after a refusal, the host is not ready. */
   private static final long SHEDDING_MILLIS = 1_000;
 
+  /** For this long after a refusal for congestion, the host counts as busy. */
+  private static final long THROTTLING_MILLIS = 2_000;
+
   private static final String REFUSALS_NAME = "dundb.admission.refusals";
   private static final String REFUSALS_DESCRIPTION = "Handshakes that were refused for overload";
 
@@ -73,6 +78,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private final AdmissionRate rate;
   private final Map<WorkClass, AdmissionQueue> queues = new EnumMap<>(WorkClass.class);
   private final LongAdder unlimitedCost = new LongAdder();
+  private final HandshakeThrottle throttle;
   private final RateLimit optionalRate;
   private final LongAdder optionalRefusalCount = new LongAdder();
 
@@ -80,6 +86,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private volatile boolean limiting;
 
   private volatile long stepMillis;
+  private volatile long throttlingEndMillis = Long.MIN_VALUE;
 
   private double virtualTime;
 
@@ -88,6 +95,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     this.environment = environment;
     this.signals = signals;
     rate = new AdmissionRate(signals.coreCount());
+    throttle = new HandshakeThrottle(environment.clock(), signals.coreCount());
     optionalRate =
         new RateLimit(
             environment.clock(), OPTIONAL_HANDSHAKES_PER_CORE_SECOND * signals.coreCount());
@@ -104,7 +112,17 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
 
   @Override
   public boolean isBusy() {
-    return limiting;
+    return limiting || getNowMillis() < throttlingEndMillis;
+  }
+
+  @Override
+  public HandshakeObserver observeHandshake() {
+    return throttle.recordHandshake();
+  }
+
+  /** See {@link HandshakeThrottle#expectsAbandonment}. */
+  boolean expectsAbandonment() {
+    return throttle.expectsAbandonment();
   }
 
   /** Returns whether a handshake has just been refused. */
@@ -151,25 +169,28 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
       DialPurpose purpose, int groupBucket, Runnable start, Refuser refuser) {
     IntConsumer refuse = millis -> refuser.refuse(millis, fleet.isOverloaded());
     if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL
-        && (limiting || fleet.isLagging() || !optionalRate.tryAcquire())) {
+        && (isBusy() || fleet.isLagging() || !optionalRate.tryAcquire())) {
       optionalRefusalCount.increment();
       refuse.accept(AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
+      return true;
+    }
+    WorkClass workClass = WorkClass.forPurpose(purpose);
+    if (!throttle.tryAcquire(workClass)) {
+      throttlingEndMillis = getNowMillis() + THROTTLING_MILLIS;
+      refuse.accept(recordRefusal(workClass));
       return true;
     }
     if (tryAdmit(AdmissionQueue.HANDSHAKE_COST)) {
       start.run();
       return true;
     }
-    int retryAfterMillis;
     synchronized (this) {
-      AdmissionQueue queue = prepareQueue(WorkClass.forPurpose(purpose));
-      int bucketIndex = queue.workClass == WorkClass.JOIN ? groupBucket : GroupBuckets.NO_GROUP;
-      if (queue.tryAddHandshake(bucketIndex, getNowMillis(), start, refuse)) {
+      int bucketIndex = workClass == WorkClass.JOIN ? groupBucket : GroupBuckets.NO_GROUP;
+      if (prepareQueue(workClass).tryAddHandshake(bucketIndex, getNowMillis(), start, refuse)) {
         return false;
       }
-      retryAfterMillis = queue.recordRefusal(getNowMillis());
     }
-    refuse.accept(retryAfterMillis);
+    refuse.accept(recordRefusal(workClass));
     return true;
   }
 
@@ -180,6 +201,9 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
         .register(registry);
     Gauge.builder("dundb.unsent.bytes", signals.unsentBytes()::getAsLong)
         .description("Messages and TCP packets that wait to be sent")
+        .register(registry);
+    Gauge.builder("dundb.overdue.handshakes", throttle::countOverdue)
+        .description("Handshakes of members that await their confirmation after 400 ms")
         .register(registry);
     FunctionCounter.builder(REFUSALS_NAME, optionalRefusalCount, LongAdder::sum)
         .description(REFUSALS_DESCRIPTION)
@@ -195,6 +219,11 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
           .tag("class", queue.workClass.getLabel())
           .register(registry);
     }
+  }
+
+  /** Returns the retry-after. */
+  private synchronized int recordRefusal(WorkClass workClass) {
+    return requireNonNull(queues.get(workClass)).recordRefusal(getNowMillis());
   }
 
   private synchronized double countWaiting(AdmissionQueue queue) {

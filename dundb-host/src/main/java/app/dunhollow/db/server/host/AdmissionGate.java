@@ -36,11 +36,14 @@ final class AdmissionGate implements StreamListener {
   /** Null until the stream is accepted. */
   private @Nullable StreamListener listener;
 
-  /** Null unless this gate is in a queue of the controller. */
+  /** Null unless this gate is in a queue of the controller, or has a {@link #pendingAdmission}. */
   private @Nullable List<Consumer<StreamListener>> heldEvents;
 
   /** Each message after the first adds its signatures, but shares the pass and the fsync. */
   private final AtomicInteger heldMessageCount = new AtomicInteger();
+
+  /** Null unless the stream waits for the confirmation of its handshake. */
+  private @Nullable Runnable pendingAdmission;
 
   private boolean abandoned;
   private boolean fromHost;
@@ -53,17 +56,11 @@ final class AdmissionGate implements StreamListener {
   /** Calls {@code accept} once the stream is admitted, unless its device has given up by then. */
   synchronized void openStream(WorkClass workClass, Supplier<StreamListener> accept) {
     fromHost = workClass == WorkClass.REPAIR;
-    int cost =
-        switch (workClass) {
-          case JOIN -> JOIN_COST;
-          case REPAIR -> REPAIR_COST;
-          default -> RECONNECT_COST;
-        };
-    if (controller.tryAdmit(cost)) {
-      listener = accept.get();
+    heldEvents = new ArrayList<>(0);
+    if (!fromHost && controller.expectsAbandonment()) {
+      pendingAdmission = () -> admitStream(workClass, accept);
     } else {
-      heldEvents = new ArrayList<>(0);
-      queueWork(workClass, () -> cost, () -> acceptHeldStream(accept));
+      admitStream(workClass, accept);
     }
   }
 
@@ -101,8 +98,13 @@ final class AdmissionGate implements StreamListener {
   }
 
   @Override
-  public void onConfirmed() {
+  public synchronized void onConfirmed() {
     deliverEvent(StreamListener::onConfirmed);
+    Runnable admission = pendingAdmission;
+    if (admission != null) {
+      pendingAdmission = null;
+      admission.run();
+    }
   }
 
   @Override
@@ -123,6 +125,20 @@ final class AdmissionGate implements StreamListener {
   @Override
   public void onSuspicionChanged(boolean suspected) {
     deliverEvent(target -> target.onSuspicionChanged(suspected));
+  }
+
+  private void admitStream(WorkClass workClass, Supplier<StreamListener> accept) {
+    int cost =
+        switch (workClass) {
+          case JOIN -> JOIN_COST;
+          case REPAIR -> REPAIR_COST;
+          default -> RECONNECT_COST;
+        };
+    if (controller.tryAdmit(cost)) {
+      acceptHeldStream(accept);
+    } else {
+      queueWork(workClass, () -> cost, () -> acceptHeldStream(accept));
+    }
   }
 
   private void queueWork(WorkClass workClass, IntSupplier cost, Runnable action) {

@@ -60,9 +60,12 @@ final class DeviceRequests implements MeterBinder {
     this.isAwaitingRepair = isAwaitingRepair;
   }
 
-  /** Returns whether devices have just had slow answers, or are waiting for admission. */
+  /**
+   * Returns whether devices have just had slow answers, or are waiting for admission or being
+   * refused.
+   */
   boolean isUnderLoad() {
-    return clock.getMonotonicMillis() < loadExpiryMillis || controller.isLimiting();
+    return clock.getMonotonicMillis() < loadExpiryMillis || controller.isBusy();
   }
 
   @Override

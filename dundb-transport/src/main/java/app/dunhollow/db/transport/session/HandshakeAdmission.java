@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.session;
 
+import app.dunhollow.db.transport.stream.HandshakeObserver;
 import app.dunhollow.db.transport.wire.DialPurpose;
 
 /** Sheds handshakes before their key agreement, over UDP, TCP and relays alike. Thread-safe. */
@@ -18,7 +19,12 @@ public interface HandshakeAdmission {
    */
   boolean submitHandshake(DialPurpose purpose, Runnable start, Refuser refuser);
 
-  /** Returns whether this machine's work is waiting, so that its packets are probably late too. */
+  /** Called once for each computed handshake, before its response is sent. */
+  default HandshakeObserver observeHandshake() {
+    return HandshakeObserver.NONE;
+  }
+
+  /** Returns whether this machine is overloaded, so that its packets are probably late too. */
   default boolean isBusy() {
     return false;
   }

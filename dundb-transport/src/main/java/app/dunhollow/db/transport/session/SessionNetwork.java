@@ -284,6 +284,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
               context
                   .acceptedSessions()
                   .addSession(accepted.dialId(), accepted.codec().getSessionId(), session));
+          session.getStreams().setHandshakeObserver(context.getAdmission().observeHandshake());
           chargeSession(sessions.getPeer(), session);
           if (accepted.lastPart().getRoundTripHint() > 0) {
             session.delayResponse();

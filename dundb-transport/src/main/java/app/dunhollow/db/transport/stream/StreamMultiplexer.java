@@ -35,6 +35,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private final Map<Long, MultiplexedStream> streams = new LinkedHashMap<>(4);
   private final Set<MultiplexedStream> readyStreams = new LinkedHashSet<>(4);
   private final Queue<Long> closedStreamIds = new ArrayDeque<>(0);
+  private HandshakeObserver handshakeObserver = HandshakeObserver.NONE;
   private long nextStreamId;
   private int deferredFrameCount;
   private long lookaheadBytes;
@@ -115,6 +116,11 @@ public final class StreamMultiplexer implements SegmentSource {
     quota.setLiftListener(listener);
   }
 
+  /** Call it on an accepted session, before its first segment. */
+  public void setHandshakeObserver(HandshakeObserver observer) {
+    handshakeObserver = observer;
+  }
+
   /** Counts a packet that waits for an earlier one, so that its streams are not known yet. */
   public void recordOutOfOrderPacket(int byteCount) {
     outOfOrderBytes += byteCount;
@@ -128,6 +134,8 @@ public final class StreamMultiplexer implements SegmentSource {
   /** Reports the initiator's first packet to the streams of its handshake. */
   public void markConfirmed() {
     confirmed = true;
+    handshakeObserver.onConfirmed();
+    handshakeObserver = HandshakeObserver.NONE;
     streams.values().forEach(stream -> stream.notifyListener(StreamListener::onConfirmed));
   }
 
@@ -193,6 +201,7 @@ public final class StreamMultiplexer implements SegmentSource {
 
   /** Ends every stream. */
   public void close(String reason) {
+    handshakeObserver.onClose();
     quota.lift();
     streams.values().forEach(stream -> stream.abort(reason));
     streams.clear();
@@ -235,6 +244,7 @@ public final class StreamMultiplexer implements SegmentSource {
   }
 
   void markAuthorized() {
+    handshakeObserver.onAuthorized();
     quota.lift();
   }
 
