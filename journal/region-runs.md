@@ -205,3 +205,8 @@ What to try, in order:
 3. On the host, treat a rising share of handshakes that are never confirmed as overload, and refuse with a retry time.
 
 An idle connection also costs a host 0.5 packets a second, which is two thirds of all that it sends at this load. These runs took 413 core-hours.
+
+### Where the queue is
+
+**The question:** is the queue of seconds in the hosts' network, in the generators' or in the hosts' processes, and does a third of the region reproduce the collapse? Three hosts and nine generators
+get a third of the groups and of the load, so each host has the same work as before. Every machine pings every host each 2 s. If that reproduces it, candidates can be tried at a third of the cost, before the full size.
