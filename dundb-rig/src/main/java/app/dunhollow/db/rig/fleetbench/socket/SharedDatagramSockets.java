@@ -22,7 +22,7 @@ final class SharedDatagramSockets {
   private static final int MAX_PROBE_COUNT = 32;
 
   /** The late packets of a closed flow must not reach its successor. */
-  private static final long REUSE_DELAY_MILLIS = 2_000;
+  static final long REUSE_DELAY_MILLIS = 2_000;
 
   private static final int MAX_BATCHES_PER_TURN = 64;
 
@@ -31,6 +31,7 @@ final class SharedDatagramSockets {
   private final ShardLoop loop;
   private final List<Integer> descriptors = new ArrayList<>();
   private final Map<FlowKey, Consumer<byte[]>> receivers = new HashMap<>();
+  private final Map<Integer, Integer> flowCounts = new HashMap<>();
   private final Map<Server, Integer> nextSocketIndexes = new HashMap<>();
   private final DatagramBatch received = new DatagramBatch();
   private final DatagramBatch unsent = new DatagramBatch();
@@ -52,6 +53,7 @@ final class SharedDatagramSockets {
       return null;
     }
     receivers.put(key, receiver);
+    flowCounts.merge(key.descriptor(), 1, Integer::sum);
     return new Flow() {
       private boolean closed;
 
@@ -67,10 +69,14 @@ final class SharedDatagramSockets {
         if (!closed) {
           closed = true;
           receivers.put(key, packet -> {});
-          loop.schedule(REUSE_DELAY_MILLIS, () -> receivers.remove(key));
+          loop.schedule(REUSE_DELAY_MILLIS, () -> releaseKey(key));
         }
       }
     };
+  }
+
+  int countSockets() {
+    return descriptors.size();
   }
 
   private @Nullable FlowKey allocateKey(int sourceAddress, Server server) {
@@ -91,6 +97,18 @@ final class SharedDatagramSockets {
       if (!receivers.containsKey(key)) {
         return key;
       }
+    }
+  }
+
+  /** Closes a socket that has no flow left, because TCP connections need its descriptor. */
+  private void releaseKey(FlowKey key) {
+    receivers.remove(key);
+    Integer descriptor = key.descriptor();
+    if (flowCounts.merge(descriptor, -1, Integer::sum) == 0
+        && descriptors.size() > INITIAL_SOCKET_COUNT) {
+      flowCounts.remove(descriptor);
+      descriptors.remove(descriptor);
+      loop.closeSocket(descriptor);
     }
   }
 

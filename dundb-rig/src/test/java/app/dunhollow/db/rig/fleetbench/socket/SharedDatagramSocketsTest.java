@@ -13,7 +13,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,31 @@ class SharedDatagramSocketsTest {
             .succeedsWithin(Duration.ofSeconds(30))
             .isEqualTo(new byte[] {(byte) index});
       }
+    }
+  }
+
+  /** Sockets that a storm of dials has left behind would deny TCP devices their descriptors. */
+  @Test
+  void socketsWithoutFlowsAreClosed() {
+    CompletableFuture<Integer> finalSocketCount = new CompletableFuture<>();
+    try (ShardLoop loop = new ShardLoop("test", finalSocketCount::completeExceptionally)) {
+      Server server = Server.resolve(Address.parse("127.0.0.1:9"));
+      SharedDatagramSockets sockets = new SharedDatagramSockets(loop);
+      Supplier<Integer> openAndCloseFlows =
+          () -> {
+            List<Flow> flows =
+                Stream.generate(() -> sockets.openFlow(0, server, packet -> {}))
+                    .limit(FLOW_COUNT)
+                    .toList();
+            flows.subList(0, FLOW_COUNT - 10).forEach(Flow::close);
+            loop.schedule(
+                SharedDatagramSockets.REUSE_DELAY_MILLIS + 10,
+                () -> finalSocketCount.complete(sockets.countSockets()));
+            return sockets.countSockets();
+          };
+
+      assertThat(loop.submitTask(openAndCloseFlows).join()).isEqualTo(FLOW_COUNT);
+      assertThat(finalSocketCount).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(10);
     }
   }
 }
