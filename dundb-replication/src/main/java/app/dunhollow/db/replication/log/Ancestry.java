@@ -180,6 +180,11 @@ public final class Ancestry {
         hashes.add(entry.getId().hash());
       }
     }
+    return hashTips(hashes);
+  }
+
+  /** Sorts {@code hashes}, which are those of all tips, and returns the hash of that frontier. */
+  public static ByteString hashTips(List<ByteString> hashes) {
     hashes.sort(Bytes.ORDER);
     return Hashes.computeHash("dundb/frontier/1", hashes.toArray(new ByteString[0]));
   }

@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.join.JoinHedging;
+import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.Entry;
 import app.dunhollow.db.replication.log.RefusedInputException;
 import app.dunhollow.db.replication.proto.Batch;
@@ -18,6 +19,7 @@ import app.dunhollow.db.replication.proto.SessionState;
 import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.replication.session.Confirmations;
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ final class HostSession implements StreamListener {
 
   /** Stays below the limit for a message to a host that does not know the sender yet. */
   private static final int MAX_BATCH_BYTES = 256 * 1024;
+
+  /** Like an app's, an opening message replaces more tips than these by their hash. */
+  private static final int MAX_OPENING_TIP_COUNT = 48;
+
+  private static final int MAX_LOW_PRIORITY_TIP_COUNT = 8;
 
   final DialPriority priority;
 
@@ -281,6 +288,10 @@ final class HostSession implements StreamListener {
       queueBatch();
     }
     markAnswered();
+    // A later activation sends the tips anyway.
+    if (state.getHashMismatch() && announcedActive) {
+      sendState(describeLog(true));
+    }
   }
 
   private void markAnswered() {
@@ -379,12 +390,23 @@ final class HostSession implements StreamListener {
                           .setLogEnd(LogPosition.getDefaultInstance())))
           .build();
     }
-    SessionState.Builder state = createState(describeLog(false));
+    SessionState.Builder state = createState(describeLogForOpening());
     if (link.cursor == null
         && (priority == DialPriority.HIGH || member.log.hasUnreplicatedEntries())) {
       state.setFounding(member.group.founding);
     }
     return message.setState(state).setWallMillis(System.currentTimeMillis()).build();
+  }
+
+  private LogSummary.Builder describeLogForOpening() {
+    LogSummary.Builder summary = describeLog(false);
+    if (summary.getTipsCount()
+        <= (priority.isLow() ? MAX_LOW_PRIORITY_TIP_COUNT : MAX_OPENING_TIP_COUNT)) {
+      return summary;
+    }
+    List<ByteString> hashes = new ArrayList<>(summary.getTipsCount());
+    summary.getTipsList().forEach(tip -> hashes.add(tip.getHash()));
+    return summary.clearCursor().clearComplete().clearTips().setFrontierHash(Ancestry.hashTips(hashes));
   }
 
   private LogSummary.Builder describeLog(boolean complete) {

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Load devices against production hosts, on real sockets. */
 @EnabledOnOs(OS.LINUX)
@@ -51,11 +51,12 @@ class DeviceShardTest {
     hosts.forEach(Host::close);
   }
 
+  /** The members of the larger groups open their sessions with the hash of their frontier. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 100})
-  void everyOperationEndsWhileOneHostIsCutOff(int tcpPercent) throws IOException {
+  @CsvSource({"0, 4", "100, 4", "0, 60"})
+  void everyOperationEndsWhileOneHostIsCutOff(int tcpPercent, int groupSize) throws IOException {
     options.tcpPercent = tcpPercent;
-    options.groupSize = 4;
+    options.groupSize = groupSize;
     options.groupCount = 12;
     options.groupBytes = 100_000;
     FleetCredential credential = startFleet();
