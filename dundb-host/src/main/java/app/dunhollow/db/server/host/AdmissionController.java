@@ -80,6 +80,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
   private final LongAdder unlimitedCost = new LongAdder();
   private final HandshakeThrottle throttle;
   private final RateLimit optionalRate;
+  private final RetrySchedule optionalRetries = new RetrySchedule();
   private final LongAdder optionalRefusalCount = new LongAdder();
 
   /** Whether work has to wait. A timer then runs every step. */
@@ -170,8 +171,7 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
     IntConsumer refuse = millis -> refuser.refuse(millis, fleet.isOverloaded());
     if (purpose == DialPurpose.DIAL_PURPOSE_OPTIONAL
         && (isBusy() || fleet.isLagging() || !optionalRate.tryAcquire())) {
-      optionalRefusalCount.increment();
-      refuse.accept(AdmissionQueue.STORM_RETRY_AFTER_MILLIS);
+      refuse.accept(recordOptionalRefusal());
       return true;
     }
     WorkClass workClass = WorkClass.forPurpose(purpose);
@@ -219,6 +219,17 @@ final class AdmissionController implements HandshakeAdmission, MeterBinder {
           .tag("class", queue.workClass.getLabel())
           .register(registry);
     }
+  }
+
+  /** Returns the retry-after. These devices have a host, so their retries need no surplus. */
+  private synchronized int recordOptionalRefusal() {
+    optionalRefusalCount.increment();
+    int offsetMillis = AdmissionQueue.STORM_RETRY_AFTER_MILLIS - RetrySchedule.MIN_DELAY_MILLIS;
+    return offsetMillis
+        + optionalRetries.reserveDelayMillis(
+            getNowMillis() + offsetMillis,
+            OPTIONAL_HANDSHAKES_PER_CORE_SECOND * signals.coreCount(),
+            RetrySchedule.MAX_DELAY_MILLIS - offsetMillis);
   }
 
   /** Returns the retry-after. */

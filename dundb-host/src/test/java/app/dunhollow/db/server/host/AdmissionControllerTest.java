@@ -7,6 +7,7 @@ import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.transport.wire.DialPurpose;
 import java.util.Arrays;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +94,17 @@ class AdmissionControllerTest {
   }
 
   @Test
+  void devicesThatReturnToAHostRetryAtTheRateThatItAdmits() {
+    int deviceCount = 20 * AdmissionController.OPTIONAL_HANDSHAKES_PER_CORE_SECOND;
+    IntStream.range(0, deviceCount).forEach(index -> dialUntilAdmitted());
+
+    scheduler.advanceTime(25_000);
+
+    assertThat(admittedCounts[DialPurpose.DIAL_PURPOSE_OPTIONAL_VALUE]).isEqualTo(deviceCount);
+    assertThat(refusedCount).isLessThan(deviceCount);
+  }
+
+  @Test
   void reconnectsYieldToCommitsThatAreLate() {
     offerLoad(2_000, 0, 10);
     for (int index = 0; index < 20_000; index++) {
@@ -161,6 +173,16 @@ class AdmissionControllerTest {
         (retryAfterMillis, fleetWide) -> {
           refusedCount++;
           maxRetryAfterMillis = Math.max(maxRetryAfterMillis, retryAfterMillis);
+        });
+  }
+
+  private void dialUntilAdmitted() {
+    controller.submitHandshake(
+        DialPurpose.DIAL_PURPOSE_OPTIONAL,
+        () -> admittedCounts[DialPurpose.DIAL_PURPOSE_OPTIONAL_VALUE]++,
+        (retryAfterMillis, fleetWide) -> {
+          refusedCount++;
+          scheduler.schedule(retryAfterMillis, this::dialUntilAdmitted);
         });
   }
 

@@ -406,7 +406,11 @@ final class HostSession implements StreamListener {
     }
     List<ByteString> hashes = new ArrayList<>(summary.getTipsCount());
     summary.getTipsList().forEach(tip -> hashes.add(tip.getHash()));
-    return summary.clearCursor().clearComplete().clearTips().setFrontierHash(Ancestry.hashTips(hashes));
+    return summary
+        .clearCursor()
+        .clearComplete()
+        .clearTips()
+        .setFrontierHash(Ancestry.hashTips(hashes));
   }
 
   private LogSummary.Builder describeLog(boolean complete) {
