@@ -81,8 +81,10 @@ final class TicketFile implements AutoCloseable {
     if (closed || !changed.getAndSet(false)) {
       return;
     }
+    TicketList.Builder list = TicketList.newBuilder().addAllTickets(store.listTickets());
+    Ticket hostPath = store.findPath();
     ByteString content =
-        TicketList.newBuilder().addAllTickets(store.listTickets()).build().toByteString();
+        (hostPath == null ? list : list.addTickets(hostPath)).build().toByteString();
     try {
       Files.write(
           path, deriveKey().encrypt(content, ByteString.EMPTY, environment.random()).toByteArray());

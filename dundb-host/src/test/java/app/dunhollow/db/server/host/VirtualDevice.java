@@ -21,6 +21,9 @@ import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.invitation.IssuedInvitation;
 import app.dunhollow.db.replication.membership.Founding;
 import app.dunhollow.db.replication.membership.MembershipEditor;
+import app.dunhollow.db.transport.noise.NoiseHandshaker;
+import app.dunhollow.db.transport.noise.TicketStore;
+import app.dunhollow.db.transport.session.SessionNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
@@ -48,6 +51,7 @@ final class VirtualDevice implements ReplicatedState {
   private final VirtualFleet fleet;
   final Identity key;
   private final GroupStore store = new MemoryGroupStore();
+  private final TicketStore tickets;
 
   private VirtualDevice(VirtualFleet fleet, Identity key, GroupId groupId) {
     this.fleet = fleet;
@@ -55,6 +59,7 @@ final class VirtualDevice implements ReplicatedState {
     clock = new OffsetClock(fleet.scheduler);
     scheduler = fleet.scheduler;
     this.groupId = groupId;
+    tickets = new TicketStore(fleet.scheduler, List.of(), () -> {});
     start();
   }
 
@@ -139,7 +144,7 @@ final class VirtualDevice implements ReplicatedState {
     transport = fleet.network.attach(key.getId(), List.of());
     replica =
         Replica.forDevice(
-            new Machine(key, createEnvironment(), fleet.createMachine(key, transport).network()),
+            new Machine(key, createEnvironment(), startSessions()),
             groupId,
             store,
             this,
@@ -200,6 +205,15 @@ final class VirtualDevice implements ReplicatedState {
       @Override
       public void close() {}
     };
+  }
+
+  private SessionNetwork startSessions() {
+    if (!fleet.usesTickets) {
+      return transport.startProcess(key, fleet.environment);
+    }
+    NoiseHandshaker handshaker = new NoiseHandshaker(key, fleet.random);
+    handshaker.useTickets(tickets);
+    return transport.startProcess(handshaker, fleet.environment);
   }
 
   private Environment createEnvironment() {

@@ -21,7 +21,10 @@ import app.dunhollow.db.server.fleet.FleetStatus;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import app.dunhollow.db.server.push.PushReceiver;
+import app.dunhollow.db.transport.noise.Handshaker;
+import app.dunhollow.db.transport.noise.NoiseHandshaker;
 import app.dunhollow.db.transport.session.SessionNetwork;
+import app.dunhollow.db.transport.virtual.PlaintextHandshaker;
 import app.dunhollow.db.transport.virtual.VirtualNetwork;
 import app.dunhollow.db.transport.virtual.VirtualTransport;
 import com.google.protobuf.ByteString;
@@ -54,10 +57,17 @@ final class VirtualFleet {
   /** The credential with the first host list. */
   final FleetCredential credential;
 
+  final boolean usesTickets;
   HostList hostList;
   private int createdHostCount;
 
   VirtualFleet(int hostCount) {
+    this(hostCount, false);
+  }
+
+  /** With {@code usesTickets}, hosts and devices run the production handshake. */
+  VirtualFleet(int hostCount, boolean usesTickets) {
+    this.usesTickets = usesTickets;
     network.setDefaultDelayMillis(20);
     IntStream.range(0, hostCount).forEach(index -> createHost("host-" + index));
     signHostList(hosts);
@@ -220,7 +230,8 @@ final class VirtualFleet {
       writer = new ProcessScheduler();
       transport.setEventExecutor(linkProcess::runTask);
       Environment processEnvironment = new Environment(clock, random, process);
-      sessions = transport.startProcess(key, new Environment(clock, random, linkProcess));
+      sessions =
+          transport.startProcess(createHandshaker(), new Environment(clock, random, linkProcess));
       machine = new Machine(key, processEnvironment, sessions).withFeatures(features);
       service =
           new HostService(
@@ -236,6 +247,15 @@ final class VirtualFleet {
       }
       meters = new SimpleMeterRegistry();
       service.bindTo(meters);
+    }
+
+    private Handshaker createHandshaker() {
+      if (!usesTickets) {
+        return new PlaintextHandshaker(key.getId(), random);
+      }
+      NoiseHandshaker handshaker = new NoiseHandshaker(key, random);
+      handshaker.issueTickets(clock);
+      return handshaker;
     }
 
     void kill() {

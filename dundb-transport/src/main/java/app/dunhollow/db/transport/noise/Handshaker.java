@@ -2,7 +2,6 @@ package app.dunhollow.db.transport.noise;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.transport.wire.Ticket;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +54,8 @@ public interface Handshaker {
   /** Starts a handshake; throws {@link IOException} if {@code peer} is not a usable key. */
   Initiation initiateHandshake(MachineId peer, ByteString earlyKey) throws IOException;
 
-  /** Returns the ticket that this machine has stored last, from any responder. */
-  default @Nullable Ticket findLatestTicket() {
+  /** Returns null unless this machine resumes its sessions with tickets. */
+  default @Nullable TicketStore getTicketStore() {
     return null;
   }
 

@@ -95,9 +95,8 @@ public final class NoiseHandshaker implements Handshaker {
   }
 
   @Override
-  public @Nullable Ticket findLatestTicket() {
-    TicketStore store = ticketStore;
-    return store == null ? null : store.findLatestTicket();
+  public @Nullable TicketStore getTicketStore() {
+    return ticketStore;
   }
 
   @Override

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** An initiator's latest ticket from each responder. Thread-safe. */
+/** An initiator's latest ticket from each responder, and its latest path to a host. Thread-safe. */
 public final class TicketStore {
   /** A device has a session with one host for each of up to 200 groups. */
   private static final int MAX_TICKET_COUNT = 256;
@@ -19,18 +19,27 @@ public final class TicketStore {
   /** An expired ticket would cost a round trip, so the last hour of a lifetime is not used. */
   private static final long EXPIRY_MARGIN_MILLIS = 3_600_000;
 
+  private static final int MIN_PATH_CHANGE_MILLIS = 20;
+
   private final Clock clock;
   private final Runnable onChange;
 
   /** Oldest first. */
   private final Map<ByteString, Ticket> ticketsByIssuer = new LinkedHashMap<>(2);
 
+  /** An entry with only the fields of a path, which outlasts the use of every ticket. */
+  private @Nullable Ticket path;
+
   /** {@code onChange} must not block. */
   public TicketStore(Clock clock, List<Ticket> storedTickets, Runnable onChange) {
     this.clock = clock;
     this.onChange = onChange;
     for (Ticket ticket : storedTickets) {
-      ticketsByIssuer.put(ticket.getIssuerId(), ticket);
+      if (ticket.getIssuerId().isEmpty()) {
+        path = ticket;
+      } else {
+        ticketsByIssuer.put(ticket.getIssuerId(), ticket);
+      }
     }
   }
 
@@ -38,8 +47,27 @@ public final class TicketStore {
     return new ArrayList<>(ticketsByIssuer.values());
   }
 
-  synchronized @Nullable Ticket findLatestTicket() {
-    return ticketsByIssuer.values().stream().reduce((earlier, later) -> later).orElse(null);
+  /** Returns an entry with only the fields that {@link #storePath} sets. */
+  public synchronized @Nullable Ticket findPath() {
+    return path;
+  }
+
+  /** Keeps the latest path to a host for the next process. A small change causes no write. */
+  public void storePath(int roundTripMillis, boolean overTcp) {
+    synchronized (this) {
+      if (path != null
+          && path.getOverTcp() == overTcp
+          && Math.abs(path.getRoundTripMillis() - roundTripMillis)
+              <= MIN_PATH_CHANGE_MILLIS + roundTripMillis / 4) {
+        return;
+      }
+      path = Ticket.newBuilder().setRoundTripMillis(roundTripMillis).setOverTcp(overTcp).build();
+    }
+    onChange.run();
+  }
+
+  public synchronized boolean hasTicket(MachineId peer) {
+    return ticketsByIssuer.containsKey(peer.bytes());
   }
 
   /** The ticket stays until its responder answers, so that an outage does not use it up. */
@@ -66,8 +94,6 @@ public final class TicketStore {
             .setSealed(issued.getSealed())
             .setSecret(issued.getSecret())
             .setIssuerId(peer.bytes())
-            .setRoundTripMillis(issued.getRoundTripMillis())
-            .setOverTcp(issued.getOverTcp())
             .setExpiryMillis(
                 predecessor == null
                     ? expiryMillis

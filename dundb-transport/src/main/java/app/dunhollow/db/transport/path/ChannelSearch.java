@@ -306,6 +306,7 @@ public final class ChannelSearch implements PacketListener {
       Attempt attempt = pool.findAttempt(channel);
       if (attempt != null) {
         attempt.connectMicros = getNowMicros() - attempt.startMicros;
+        policy.recordHostAnswer(owner.findPossibleHost(), attempt.connectMicros, true);
         if (channel.hasSlowStart() && answerDeadlineMicros == Long.MIN_VALUE) {
           policy.recordDirectConnection();
           answerDeadlineMicros =
@@ -359,6 +360,8 @@ public final class ChannelSearch implements PacketListener {
                     + (attempt.address.isRelayed() && !owner.isRegistration()
                         ? MAX_RELAY_REFUSED_MICROS
                         : MAX_REFUSED_MICROS));
+        policy.recordHostAnswer(
+            owner.findPossibleHost(), attempt.refusedMicros - attempt.probedMicros, false);
         policy.recordPacket(attempt.refusedMicros);
         postponeRound(
             attempt,

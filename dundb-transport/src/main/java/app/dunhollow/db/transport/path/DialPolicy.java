@@ -1,5 +1,6 @@
 package app.dunhollow.db.transport.path;
 
+import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.runtime.Environment;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the searches of one machine share: its mode, its rate of attempts and what has worked. */
 public final class DialPolicy {
@@ -155,6 +157,22 @@ public final class DialPolicy {
   /** Records a completed handshake with a host on a short path. */
   public void recordHostSession() {
     retryBudget.recordSession();
+  }
+
+  /**
+   * Records that {@code peer} has answered after {@code roundTripMicros}, if it is a host on a
+   * short path. {@code exact} is false for a lower bound.
+   */
+  public void recordHostAnswer(@Nullable MachineId peer, long roundTripMicros, boolean exact) {
+    HostPaths.Path path = hostPaths.findShortPath(peer);
+    if (path != null) {
+      retryBudget.recordQueueDelay(roundTripMicros - path.roundTripMicros(), exact);
+    }
+  }
+
+  /** Returns how late the answers of hosts are, or 0. */
+  public long getQueueDelayMicros() {
+    return retryBudget.getQueueDelayMicros();
   }
 
   public boolean followsHostFailure(long nowMicros) {

@@ -44,23 +44,27 @@ public final class HostPaths {
   /**
    * Records the path of a session with {@code peer}, if that is a host. A long round trip may be
    * the queue of an overloaded host, so it replaces a short one only if it is {@code persistent}.
+   *
+   * @return the path that applies from now on, or null if {@code peer} is no host
    */
-  public synchronized void recordPath(
+  public synchronized @Nullable Path recordPath(
       MachineId peer, long roundTripMicros, Protocol protocol, boolean persistent) {
     if (hosts.contains(peer)) {
       Path known = findShortPath(peer);
       boolean keepsKnown =
           known != null
-              && known.measured()
               && !persistent
-              && roundTripMicros > known.roundTripMicros();
+              && roundTripMicros
+                  > (known.measured() ? known.roundTripMicros() : MAX_SHORT_ROUND_TRIP_MICROS);
       latestPath =
           new Path(
               keepsKnown ? requireNonNull(known).roundTripMicros() : roundTripMicros,
               protocol,
               true);
       measuredPaths.put(peer, latestPath);
+      return latestPath;
     }
+    return null;
   }
 
   public synchronized boolean isHost(@Nullable MachineId peer) {

@@ -37,7 +37,10 @@ final class HostSearch {
   private static final int LONG_TIMEOUT_FACTOR = 4;
 
   /** A new socket resolves the name again, and moves on to its next IP address. */
-  private static final int ATTEMPTS_PER_SOCKET = 4;
+  private static final int ATTEMPTS_PER_SOCKET = 8;
+
+  /** A replaced socket stays open for this long after its last probe, for a late answer. */
+  private static final long LATE_ANSWER_MICROS = 7_000_000;
 
   private final Object lock;
   private final ChannelSearch search;
@@ -152,7 +155,10 @@ final class HostSearch {
   void takeTurn() {
     synchronized (lock) {
       if (waitingForTurn && continuesOnShortPath()) {
-        probesPresence = pool.streamAttempts().noneMatch(attempt -> attempt.awaitsFlight);
+        // Behind a queue, a host that has just answered would get the flight a round trip later.
+        probesPresence =
+            pool.streamAttempts().noneMatch(attempt -> attempt.awaitsFlight)
+                && !(budget.getQueueDelayMicros() > 0 && trustsDatagrams());
         turnPassedHold = budget.isHeld(getPriority());
         sendAttempt();
       }
@@ -203,6 +209,7 @@ final class HostSearch {
       return;
     }
     boolean first = attemptCount++ == 0;
+    budget.recordAttempt(!probesPresence);
     search.beginRound();
     closeReplacedSockets();
     boolean prefersStreams =
@@ -211,7 +218,7 @@ final class HostSearch {
     if (!prefersStreams && (!first || !path.measured())) {
       fallbackTimer.runAfter(Math.max(MIN_FALLBACK_DELAY_MICROS, 2 * path.roundTripMicros()));
     }
-    boolean trustsDatagrams = getNowMicros() < datagramsTrustedUntilMicros;
+    boolean trustsDatagrams = trustsDatagrams();
     boolean sendsDatagrams =
         !prefersStreams || first || trustsDatagrams || budget.tryAcquireFallback(getPriority());
     for (Address address : search.getAddresses()) {
@@ -219,7 +226,8 @@ final class HostSearch {
       if (unused != null && !probesPresence) {
         unused.awaitsFlight = false;
         search.sendProbe(unused.channel);
-      } else if (policy.pollUdpSuspicion(address) || (prefersStreams && !trustsDatagrams)) {
+      } else if ((policy.pollUdpSuspicion(address) && budget.getQueueDelayMicros() == 0)
+          || (prefersStreams && !trustsDatagrams)) {
         openConnection(address, path);
       }
       if (sendsDatagrams && dialer.supportsDatagrams(address)) {
@@ -232,7 +240,7 @@ final class HostSearch {
   private void tryFallback() {
     HostPaths.Path path = search.findHostPath();
     if (path != null
-        && getNowMicros() >= datagramsTrustedUntilMicros
+        && !trustsDatagrams()
         && (budget.tryAcquireFallback(getPriority()) || (attemptCount == 1 && !path.measured()))) {
       search.getAddresses().forEach(address -> openConnection(address, path));
     }
@@ -241,11 +249,15 @@ final class HostSearch {
   private void openConnection(Address address, HostPaths.Path path) {
     long nowMicros = getNowMicros();
     long timeoutMicros =
-        Math.max(MIN_CONNECT_TIMEOUT_MICROS, CONNECT_ROUND_TRIPS * path.roundTripMicros());
+        Math.max(MIN_CONNECT_TIMEOUT_MICROS, CONNECT_ROUND_TRIPS * path.roundTripMicros())
+            + 3 * budget.getQueueDelayMicros();
     Attempt previous = pool.findLatest(address, attempt -> attempt.protocol == Protocol.STREAM);
     if (previous != null && !previous.answered) {
       if (nowMicros
-          < previous.startMicros + (previous.open ? OPEN_TIMEOUT_MICROS : timeoutMicros)) {
+          < previous.startMicros
+              + (previous.open
+                  ? OPEN_TIMEOUT_MICROS + 4 * budget.getQueueDelayMicros()
+                  : timeoutMicros)) {
         return;
       }
       if (previous.open) {
@@ -270,6 +282,7 @@ final class HostSearch {
           Attempt attempt = requireNonNull(pool.findAttempt(channel));
           return attempt.protocol == Protocol.DATAGRAM
               && !attempt.answered
+              && attempt.probedMicros < getNowMicros() - LATE_ANSWER_MICROS
               && pool.findLatest(attempt.address, other -> other.protocol == Protocol.DATAGRAM)
                   != attempt;
         });
@@ -286,6 +299,10 @@ final class HostSearch {
           }
           return opening && attempt.connectDeadlineMicros <= nowMicros;
         });
+  }
+
+  private boolean trustsDatagrams() {
+    return getNowMicros() < datagramsTrustedUntilMicros + budget.getQueueDelayMicros();
   }
 
   private long getAnswerTimeoutMicros() {

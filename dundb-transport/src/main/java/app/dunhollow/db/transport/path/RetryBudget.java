@@ -48,11 +48,15 @@ final class RetryBudget {
   /** A refusal is not authenticated, so it keeps no other host from an attempt for longer. */
   static final long MAX_HOLD_MICROS = 10_000_000;
 
+  /** Leaves a heal 5 s for a presence probe, a handshake and two hops. */
+  private static final long MAX_CONGESTED_INTERVAL_MICROS = 5_000_000;
+
   /** {@code attemptMicros} is when the search last sent a packet, or started. */
   private record Waiting(DialPriority priority, long attemptMicros, long earliestTurnMicros) {}
 
   private final Environment environment;
   private final DeadlineTimer turnTimer;
+  private final QueueDelay queueDelay = new QueueDelay();
 
   /** From the oldest attempt to the newest. */
   private final Map<HostSearch, Waiting> waitingSearches = new LinkedHashMap<>(4);
@@ -68,6 +72,14 @@ final class RetryBudget {
   private int presenceCount;
 
   private volatile long failureMicros = Long.MIN_VALUE / 2;
+
+  /** The latest flight or ping that no handshake has followed. */
+  private long requestMicros = Long.MIN_VALUE / 2;
+
+  /** The latest attempt of any kind, and the fraction by which the wait after it is shortened. */
+  private long attemptMicros = Long.MIN_VALUE / 2;
+
+  private double jitterFraction;
   private long dialStartMicros = Long.MIN_VALUE;
   private boolean failureRepeated;
   private int connectionCount;
@@ -78,6 +90,29 @@ final class RetryBudget {
   RetryBudget(Environment environment) {
     this.environment = environment;
     turnTimer = new DeadlineTimer(environment, this, this::runTurn);
+  }
+
+  /** See {@link QueueDelay#getMicros}. */
+  long getQueueDelayMicros() {
+    return queueDelay.getMicros(getNowMicros());
+  }
+
+  /** See {@link QueueDelay#recordSample}. */
+  void recordQueueDelay(long micros, boolean exact) {
+    boolean wasCongested = getQueueDelayMicros() > 0;
+    queueDelay.recordSample(micros, exact, getNowMicros());
+    if (wasCongested) {
+      synchronized (this) {
+        scheduleTurn();
+      }
+    }
+  }
+
+  /** Records an attempt of any search; {@code request} unless it is a presence probe. */
+  synchronized void recordAttempt(boolean request) {
+    attemptMicros = getNowMicros();
+    requestMicros = request ? attemptMicros : requestMicros;
+    jitterFraction = getQueueDelayMicros() > 0 ? environment.random().nextDouble() / 4 : 0;
   }
 
   /** Gives {@code search} turns until {@link #removeSearch}. */
@@ -154,7 +189,9 @@ final class RetryBudget {
     long nowMicros = getNowMicros();
     boolean due =
         nowMicros - fallbackMicros
-            >= (priority.isLow() || nowMicros - datagramMicros < ANSWER_MEMORY_MICROS
+            >= (priority.isLow()
+                    || nowMicros - datagramMicros < ANSWER_MEMORY_MICROS
+                    || getQueueDelayMicros() > 0
                 ? RARE_FALLBACK_INTERVAL_MICROS
                 : FALLBACK_INTERVAL_MICROS);
     if (due) {
@@ -186,7 +223,8 @@ final class RetryBudget {
   /** Returns whether the flights after several answered turns have had no answer. */
   synchronized boolean isBackingOff() {
     long nowMicros = getNowMicros();
-    return (presenceCount > 1 && nowMicros - presenceMicros < ANSWER_MEMORY_MICROS)
+    return getQueueDelayMicros() > 0
+        || (presenceCount > 1 && nowMicros - presenceMicros < ANSWER_MEMORY_MICROS)
         || (failureRepeated && followsFailure(nowMicros));
   }
 
@@ -211,6 +249,7 @@ final class RetryBudget {
   /** Records a completed handshake, which ends the series of answered turns. */
   synchronized void recordSession() {
     presenceCount = 0;
+    requestMicros = Long.MIN_VALUE / 2;
   }
 
   boolean followsFailure(long nowMicros) {
@@ -219,9 +258,11 @@ final class RetryBudget {
 
   /** Returns before when a search with {@code priority} sends no attempt of its own. */
   synchronized long getHoldEndMicros(DialPriority priority, boolean dials) {
-    return Math.max(
-        priority == DialPriority.HIGH ? Long.MIN_VALUE : holdEndMicros,
-        dials ? dialStartMicros : Long.MIN_VALUE);
+    long endMicros =
+        Math.max(
+            priority == DialPriority.HIGH ? Long.MIN_VALUE : holdEndMicros,
+            dials ? dialStartMicros : Long.MIN_VALUE);
+    return Math.max(endMicros, computeCongestedRetryMicros(requestMicros));
   }
 
   /** Returns the number of connections that the searches have started, with the caller's. */
@@ -284,7 +325,17 @@ final class RetryBudget {
       dueMicros =
           Math.max(dueMicros, Math.min(holdEndMicros, waiting.attemptMicros() + MAX_HOLD_MICROS));
     }
-    return Math.max(dueMicros, nextTurnMicros);
+    return Math.max(
+        Math.max(dueMicros, nextTurnMicros), computeCongestedRetryMicros(attemptMicros));
+  }
+
+  /** While answers are late, a device has one attempt in the queues of all hosts at a time. */
+  private long computeCongestedRetryMicros(long previousMicros) {
+    long delayMicros = getQueueDelayMicros();
+    long intervalMicros = Math.min(TURN_MICROS + 3 * delayMicros, MAX_CONGESTED_INTERVAL_MICROS);
+    return delayMicros == 0
+        ? Long.MIN_VALUE
+        : previousMicros + (long) (intervalMicros * (1 - jitterFraction));
   }
 
   private long getNowMicros() {

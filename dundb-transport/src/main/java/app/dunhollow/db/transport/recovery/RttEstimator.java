@@ -6,7 +6,7 @@ public final class RttEstimator {
   public static final long MAX_INITIAL_MICROS = 2_000_000;
 
   private static final long LONG_QUEUE_MICROS = 1_000_000;
-  private static final long MAX_UNCONGESTED_MICROS = 2_400_000;
+  public static final long MAX_UNCONGESTED_MICROS = 2_400_000;
   private static final long HYSTERESIS_MICROS = 450_000;
 
   private long smoothedMicros;
@@ -14,6 +14,7 @@ public final class RttEstimator {
   private long minMicros;
   private long variationMicros;
   private long extraDelayMicros;
+  private int sampleCount;
   private boolean sampled;
   private boolean congested;
 
@@ -58,12 +59,22 @@ public final class RttEstimator {
     return congested;
   }
 
+  public long getLatestMicros() {
+    return latestMicros;
+  }
+
+  /** Changes with each sample. */
+  public int getSampleCount() {
+    return sampleCount;
+  }
+
   long getQueueDelayMicros() {
     return Math.min(smoothedMicros, latestMicros) - minMicros;
   }
 
   void addSample(long sampleMicros) {
     latestMicros = Math.max(1, sampleMicros);
+    sampleCount++;
     if (sampled) {
       minMicros = Math.min(minMicros, latestMicros);
       variationMicros += (Math.abs(smoothedMicros - latestMicros) - variationMicros) / 4;

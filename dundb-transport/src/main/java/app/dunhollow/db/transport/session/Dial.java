@@ -82,6 +82,7 @@ final class Dial implements SearchOwner {
 
   private @Nullable InitiationWriter writer;
   private long flightMicros;
+  private int flightCount;
   private long nextStreamId = 1;
 
   /** {@code onEnd} receives the new session, or null if the dial ends without one. */
@@ -145,7 +146,7 @@ final class Dial implements SearchOwner {
     }
     if ((getPriority() == DialPriority.IDLE && search.isPeerAbsent(channel))
         || search.probesHostPresence()) {
-      channel.sendPacket(PacketCodec.createPresenceProbe());
+      channel.sendPacket(PacketCodec.createPresenceProbe(context.getNowMicros()));
       return;
     }
     PacketChannel datagrams =
@@ -197,6 +198,7 @@ final class Dial implements SearchOwner {
     }
     long nowMicros = context.getNowMicros();
     flightMicros = nowMicros;
+    flightCount++;
     boolean first =
         firstProbeMicros.putIfAbsent(channel, nowMicros) == null && search.isFirstRound();
     writer.setParallel(search.expectsParallelConnections(channel));
@@ -279,7 +281,13 @@ final class Dial implements SearchOwner {
   @Override
   public void onPacket(PacketChannel channel, byte[] packet) {
     if (PacketCodec.isPresenceAnswer(packet)) {
-      search.markHostPresent();
+      long nowMicros = context.getNowMicros();
+      long roundTripMicros = PacketCodec.computePresenceRoundTripMicros(packet, nowMicros);
+      context.policy().recordHostAnswer(peer.id(), roundTripMicros, true);
+      // The answer to a later flight may still be in the same queue.
+      if (flightCount == 0 || nowMicros - roundTripMicros > flightMicros) {
+        search.markHostPresent();
+      }
       if (search.tryMarkPresent(channel)) {
         sendFlight(channel);
       }
@@ -300,6 +308,7 @@ final class Dial implements SearchOwner {
       search.getPool().closeChannels(channel::equals);
       return;
     }
+    context.policy().recordHostAnswer(peer.id(), context.getNowMicros() - flightMicros, false);
     Session session =
         new Session(
             context, peer, new PacketCodec(completion.cipher(), response, true), nextStreamId, rtt);

@@ -62,6 +62,10 @@ final class Heartbeats {
     shortPath = true;
   }
 
+  boolean isOnShortPath() {
+    return shortPath && (asking || offered);
+  }
+
   /** Returns whether this is a device that has asked for a resumable session. */
   boolean requestsResumable() {
     return initiator && resumable;

@@ -43,6 +43,12 @@ final class Liveness {
   /** A host counts as busy for this long after it has said so, and after a suspicion. */
   private static final long BUSY_MICROS = 5_000_000;
 
+  /** A device sets {@code busy} while its answers are late, and pings every 15 s. */
+  private static final long DEVICE_BUSY_MICROS = 20_000_000;
+
+  /** What a host adds to its timeouts for such a device. */
+  private static final long ASSUMED_QUEUE_DELAY_MICROS = 2_500_000;
+
   /**
    * A busy host drops packets. While its own still arrive, neither end suspects the other sooner.
    */
@@ -75,6 +81,7 @@ final class Liveness {
   private long busyEndMicros = Long.MIN_VALUE;
   private long busyPacketMicros = Long.MIN_VALUE;
   private long congestionEndMicros = Long.MIN_VALUE;
+  private long queueDelayMicros;
   private boolean congested;
   private boolean busy;
   private int retryCount;
@@ -109,6 +116,11 @@ final class Liveness {
   /** Returns whether this session's host is probably slow to answer. */
   boolean isBusy() {
     return busy;
+  }
+
+  /** Returns whether the host itself has recently said that it is busy. */
+  boolean isHostBusy(long nowMicros) {
+    return busyPacketMicros > nowMicros - BUSY_MICROS;
   }
 
   boolean isStalled() {
@@ -150,14 +162,15 @@ final class Liveness {
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
     packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY || isStalled());
     heartbeats.stampPacket(packet, needsAnswer, nowMicros);
-    if (heartbeats.isResumable()
-        && Heartbeats.isControl(packet)
-        && context.getAdmission().isBusy()) {
+    if (Heartbeats.isControl(packet)
+        && (initiator
+            ? queueDelayMicros > 0
+            : heartbeats.isResumable() && context.getAdmission().isBusy())) {
       packet.setBusy(true);
     }
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (initiator) {
-      packet.setPingsOften(!isInBackground() && stallMonitor.announcesPings(nowMicros));
+      packet.setPingsOften(mayPingOften() && stallMonitor.announcesPings(nowMicros));
       stallMonitor.setPacketsExpected(packet.getPingsOften(), nowMicros + rtt.getSmoothedMicros());
     }
     if (needsAnswer) {
@@ -193,14 +206,24 @@ final class Liveness {
 
   /** Call it before the deadline of an acknowledgement is computed. */
   void updateTimeout(long nowMicros) {
+    boolean onShortPath = heartbeats.requestsResumable();
+    if (onShortPath) {
+      queueDelayMicros = context.policy().getQueueDelayMicros();
+    } else if (!initiator) {
+      queueDelayMicros =
+          nowMicros < busyPacketMicros + DEVICE_BUSY_MICROS ? ASSUMED_QUEUE_DELAY_MICROS : 0;
+    }
     congested =
-        heartbeats.requestsResumable()
-            && (nowMicros < congestionEndMicros || context.policy().followsHostFailure(nowMicros));
+        onShortPath
+            && (queueDelayMicros > 0
+                || nowMicros < congestionEndMicros
+                || context.policy().followsHostFailure(nowMicros));
     busy =
         congested
+            || queueDelayMicros > 0
             || (heartbeats.isResumable()
                 && (nowMicros < busyEndMicros || context.getAdmission().isBusy()));
-    rtt.setExtraDelayMicros(busy ? BUSY_DELAY_MICROS : 0);
+    rtt.setExtraDelayMicros(busy ? Math.max(BUSY_DELAY_MICROS, queueDelayMicros) : 0);
   }
 
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
@@ -215,6 +238,7 @@ final class Liveness {
     long silenceMicros =
         Math.max(
             (sendsHeartbeats() ? Heartbeats.PING_INTERVAL_MICROS : getIntervalMicros())
+                + (initiator && heartbeats.isReceiver() ? 0 : 2 * queueDelayMicros)
                 + PING_TOLERANCE_MICROS,
             rtt.getTimeoutMicros());
     long healthyEndMicros = Math.min(lateMicros, lastHeardMicros + silenceMicros);
@@ -281,7 +305,8 @@ final class Liveness {
     if (state != State.HEALTHY) {
       if (retryCount < RETRY_COUNT) {
         return overdueSinceMicros
-            + retryCount * (busy ? BUSY_RETRY_INTERVAL_MICROS : RETRY_INTERVAL_MICROS);
+            + retryCount
+                * (busy ? BUSY_RETRY_INTERVAL_MICROS + queueDelayMicros : RETRY_INTERVAL_MICROS);
       }
       // The initiator's search probes instead: over TCP on new connections, and for its heartbeats.
       if (lastPacketMicros <= lastRequestMicros
@@ -292,7 +317,8 @@ final class Liveness {
       }
       return Math.max(
           overdueSinceMicros + rtt.getTimeoutMicros(),
-          lastRequestMicros + Math.max(PROBE_INTERVAL_MICROS, getIntervalMicros() / 2));
+          lastRequestMicros
+              + Math.max(PROBE_INTERVAL_MICROS + queueDelayMicros, getIntervalMicros() / 2));
     }
     if (!initiator) {
       return Long.MAX_VALUE;
@@ -301,7 +327,9 @@ final class Liveness {
         isBackgroundAgreed()
             ? DialPolicy.getBackgroundKeepaliveMicros(lastRequestMicros)
             : lastRequestMicros
-                + (!announcedBackground && stallMonitor.needsPingAfter(lastRequestMicros)
+                + (!announcedBackground
+                        && mayPingOften()
+                        && stallMonitor.needsPingAfter(lastRequestMicros)
                     ? StallMonitor.PING_INTERVAL_MICROS
                     : getForegroundPingIntervalMicros());
     // Only the initiator can replace a path that fails in the middle of the peer's transfer.
@@ -337,12 +365,19 @@ final class Liveness {
     stateEndMicros = endMicros;
   }
 
+  /** On a short path, a long round trip is a queue, which frequent pings would keep full. */
+  private boolean mayPingOften() {
+    return !isInBackground() && !heartbeats.isOnShortPath();
+  }
+
   private boolean sendsHeartbeats() {
     return heartbeats.isSender() && !isBackgroundAgreed();
   }
 
   private long getForegroundPingIntervalMicros() {
-    return heartbeats.isReceiver() ? Heartbeats.PING_INTERVAL_MICROS : PING_INTERVAL_MICROS;
+    return heartbeats.isReceiver()
+        ? Heartbeats.PING_INTERVAL_MICROS
+        : PING_INTERVAL_MICROS + queueDelayMicros;
   }
 
   private long getIntervalMicros() {

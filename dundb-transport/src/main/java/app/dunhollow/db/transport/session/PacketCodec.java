@@ -33,6 +33,9 @@ final class PacketCodec {
   private static final int MAX_NUMBER_BYTES = 4;
   private static final int PRESENCE_PROBE_BYTES = 16;
 
+  /** The session id of a presence probe is its sender's time in milliseconds, within this mask. */
+  private static final long PRESENCE_TIME_MASK = (1 << 20) - 1;
+
   record Decoded(long number, Packet packet) {}
 
   private final PacketCipher cipher;
@@ -74,12 +77,20 @@ final class PacketCodec {
    * Returns a packet of no session. Any machine answers it with a reset, and it is long enough for
    * a relay's refusal.
    */
-  static byte[] createPresenceProbe() {
-    return Arrays.copyOf(new byte[] {FROM_INITIATOR}, PRESENCE_PROBE_BYTES);
+  static byte[] createPresenceProbe(long nowMicros) {
+    return ByteBuffer.allocate(PRESENCE_PROBE_BYTES)
+        .put(FROM_INITIATOR)
+        .putLong(nowMicros / 1_000 & PRESENCE_TIME_MASK)
+        .array();
+  }
+
+  /** Returns the time since the probe that {@code answer} echoes. */
+  static long computePresenceRoundTripMicros(byte[] answer, long nowMicros) {
+    return 1_000 * (nowMicros / 1_000 - readId(answer) & PRESENCE_TIME_MASK);
   }
 
   static boolean isPresenceAnswer(byte[] packet) {
-    return hasHeader(packet, RESET) && readId(packet) == 0;
+    return hasHeader(packet, RESET) && (readId(packet) & ~PRESENCE_TIME_MASK) == 0;
   }
 
   /** Returns the second Noise message in {@code packet}, or null if it has none. */

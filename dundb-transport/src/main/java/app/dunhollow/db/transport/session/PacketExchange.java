@@ -126,13 +126,7 @@ final class PacketExchange {
     barrier.recordPacket(packet, receiver.getNextSegment());
     boolean challenged = !pingFollows && path.getToken() != 0 && path.getToken() != previousToken;
     if (packet.hasTicket()) {
-      codec
-          .getCipher()
-          .storeTicket(
-              packet.getTicket().toBuilder()
-                  .setRoundTripMillis((int) (sender.getRoundTripMicros() / 1_000 + 1))
-                  .setOverTcp(channel.isReliable())
-                  .build());
+      codec.getCipher().storeTicket(packet.getTicket());
     }
     if (packet.getPing() || challenged) {
       Packet.Builder answer = addBacklogEnd(createControlPacket(nowMicros));

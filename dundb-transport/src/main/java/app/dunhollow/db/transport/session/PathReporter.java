@@ -1,6 +1,7 @@
 package app.dunhollow.db.transport.session;
 
 import app.dunhollow.db.core.id.MachineId;
+import app.dunhollow.db.transport.noise.TicketStore;
 import app.dunhollow.db.transport.packet.Protocol;
 import app.dunhollow.db.transport.path.HostPaths;
 import app.dunhollow.db.transport.path.PathSet;
@@ -11,41 +12,71 @@ final class PathReporter {
   /** A least round trip that has lasted this long has had several samples. */
   private static final long PERSISTENCE_MICROS = 20_000_000;
 
-  private final HostPaths hostPaths;
+  private final SessionContext context;
   private final MachineId peer;
   private final RttEstimator rtt;
   private final PathSet paths;
-  private final Heartbeats heartbeats;
+  private final Liveness liveness;
   private long reportedMicros;
+  private int reportedSampleCount;
   private boolean reportedReliable;
   private long persistenceMicros = Long.MAX_VALUE;
 
   PathReporter(
-      HostPaths hostPaths, MachineId peer, RttEstimator rtt, PathSet paths, Heartbeats heartbeats) {
-    this.hostPaths = hostPaths;
+      SessionContext context, MachineId peer, RttEstimator rtt, PathSet paths, Liveness liveness) {
+    this.context = context;
     this.peer = peer;
     this.rtt = rtt;
     this.paths = paths;
-    this.heartbeats = heartbeats;
+    this.liveness = liveness;
   }
 
   /** Call it after each packet. */
   void reportChanges(long nowMicros) {
-    boolean changed =
-        rtt.getMinMicros() != reportedMicros || paths.isReliable() != reportedReliable;
-    if (!rtt.hasSample() || (!changed && nowMicros < persistenceMicros)) {
+    if (!rtt.hasSample()) {
       return;
     }
+    if (rtt.getMinMicros() != reportedMicros || paths.isReliable() != reportedReliable) {
+      persistenceMicros = nowMicros + PERSISTENCE_MICROS;
+      reportPath(false);
+    } else if (persistenceMicros != Long.MAX_VALUE && hasQueue(nowMicros)) {
+      persistenceMicros = nowMicros + PERSISTENCE_MICROS;
+    } else if (nowMicros >= persistenceMicros) {
+      persistenceMicros = Long.MAX_VALUE;
+      reportPath(true);
+    }
+    if (rtt.getSampleCount() != reportedSampleCount) {
+      reportedSampleCount = rtt.getSampleCount();
+      context.policy().recordHostAnswer(peer, rtt.getLatestMicros(), true);
+    }
+  }
+
+  /** Returns whether the least round trip may include a queue, so that it is not the path's. */
+  private boolean hasQueue(long nowMicros) {
+    return liveness.isHostBusy(nowMicros)
+        || rtt.getLatestMicros()
+            > Math.min(reportedMicros * 5 / 4, RttEstimator.MAX_UNCONGESTED_MICROS);
+  }
+
+  private void reportPath(boolean persistent) {
     reportedMicros = rtt.getMinMicros();
     reportedReliable = paths.isReliable();
-    persistenceMicros = changed ? nowMicros + PERSISTENCE_MICROS : Long.MAX_VALUE;
     if (reportedMicros <= HostPaths.MAX_SHORT_ROUND_TRIP_MICROS && paths.findDirectHost() != null) {
-      heartbeats.markShortPath();
+      liveness.getHeartbeats().markShortPath();
     }
-    if (heartbeats.isOffered()) {
+    HostPaths hostPaths = context.policy().getHostPaths();
+    TicketStore store = context.handshaker().getTicketStore();
+    if (liveness.getHeartbeats().isOffered() || (store != null && store.hasTicket(peer))) {
       hostPaths.addHost(peer, null);
     }
-    hostPaths.recordPath(
-        peer, reportedMicros, reportedReliable ? Protocol.STREAM : Protocol.DATAGRAM, !changed);
+    HostPaths.Path path =
+        hostPaths.recordPath(
+            peer,
+            reportedMicros,
+            reportedReliable ? Protocol.STREAM : Protocol.DATAGRAM,
+            persistent);
+    if (path != null && store != null) {
+      store.storePath((int) (path.roundTripMicros() / 1_000 + 1), reportedReliable);
+    }
   }
 }

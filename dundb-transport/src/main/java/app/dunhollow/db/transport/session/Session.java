@@ -28,6 +28,9 @@ final class Session implements PathFinder.Listener {
   /** A responder that has heard only the handshake may be facing a replay or a one-way cut. */
   static final long CONFIRMATION_TIMEOUT_MICROS = 6_000_000;
 
+  /** The same for a flight with a round trip hint, whose confirmation may wait in a long queue. */
+  private static final long LATE_CONFIRMATION_TIMEOUT_MICROS = 12_000_000;
+
   /** Later attempts start a new session, because this one may end before their confirmation. */
   private static final long MAX_INITIATION_AGE_MICROS = 3_500_000;
 
@@ -152,9 +155,7 @@ final class Session implements PathFinder.Listener {
         liveness.assumeCongestion(startMicros);
       }
     }
-    pathReporter =
-        new PathReporter(
-            context.policy().getHostPaths(), peer.id(), rtt, paths, liveness.getHeartbeats());
+    pathReporter = new PathReporter(context, peer.id(), rtt, paths, liveness);
     PathFinder finder = new PathFinder(context.getEnvironment(), peer, search, paths, this);
     pathFinder = finder;
     NetworkPath path = paths.recordHandshake(channel, 0);
@@ -389,9 +390,9 @@ final class Session implements PathFinder.Listener {
 
   /** Returns when to check again. */
   private long awaitConfirmation(long nowMicros) {
-    long timeoutMicros = startMicros + CONFIRMATION_TIMEOUT_MICROS;
+    long timeoutMicros = startMicros + getConfirmationTimeoutMicros();
     if (nowMicros >= timeoutMicros || liveness.isSuspected()) {
-      close("Session not confirmed within " + CONFIRMATION_TIMEOUT_MICROS / 1_000 + " ms");
+      close("Session not confirmed within " + getConfirmationTimeoutMicros() / 1_000 + " ms");
     }
     if (codec.getSentCount() == 0 && responseDueMicros != Long.MIN_VALUE && !usedPaths.isEmpty()) {
       if (nowMicros < responseDueMicros) {
@@ -400,6 +401,12 @@ final class Session implements PathFinder.Listener {
       exchange.sendAck(usedPaths.get(0), nowMicros);
     }
     return timeoutMicros;
+  }
+
+  private long getConfirmationTimeoutMicros() {
+    return responseDueMicros == Long.MIN_VALUE
+        ? CONFIRMATION_TIMEOUT_MICROS
+        : LATE_CONFIRMATION_TIMEOUT_MICROS;
   }
 
   /** Returns when to check again. */
@@ -463,7 +470,9 @@ final class Session implements PathFinder.Listener {
     return exchange.getBarrier().needsAnswer()
         ? Math.min(
             liveness.getPingMicros(),
-            liveness.getLastRequestMicros() + BacklogBarrier.REQUEST_INTERVAL_MICROS)
+            liveness.getLastRequestMicros()
+                + BacklogBarrier.REQUEST_INTERVAL_MICROS
+                + context.policy().getQueueDelayMicros())
         : liveness.getPingMicros();
   }
 
@@ -484,7 +493,7 @@ final class Session implements PathFinder.Listener {
     } else if (liveness.wasPaused(nowMicros)
         || (!confirmed
             && nowMicros - startMicros
-                > CONFIRMATION_TIMEOUT_MICROS + Liveness.MIN_OVERDUE_MICROS)) {
+                > getConfirmationTimeoutMicros() + Liveness.MIN_OVERDUE_MICROS)) {
       close("This process was paused");
     } else if (codec.getSentCount() >= PacketCodec.MAX_PACKET_COUNT) {
       close("The session has sent its limit of " + PacketCodec.MAX_PACKET_COUNT + " packets");

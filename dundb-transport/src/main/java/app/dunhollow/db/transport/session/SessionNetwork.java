@@ -15,6 +15,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.transport.noise.Handshaker;
+import app.dunhollow.db.transport.noise.TicketStore;
 import app.dunhollow.db.transport.packet.PacketChannel;
 import app.dunhollow.db.transport.packet.PacketListener;
 import app.dunhollow.db.transport.packet.PacketNetwork;
@@ -130,13 +131,14 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
 
   @Override
   public void declareHost(MachineId host) {
-    Ticket ticket = context.handshaker().findLatestTicket();
+    TicketStore store = context.handshaker().getTicketStore();
+    Ticket ticket = store == null ? null : store.findPath();
     context
         .policy()
         .getHostPaths()
         .addHost(
             host,
-            ticket == null || ticket.getRoundTripMillis() <= 0
+            ticket == null
                 ? null
                 : new HostPaths.Path(
                     1_000L * ticket.getRoundTripMillis(),

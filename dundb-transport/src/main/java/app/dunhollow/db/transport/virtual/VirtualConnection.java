@@ -26,6 +26,7 @@ final class VirtualConnection extends VirtualChannel {
   private @Nullable VirtualConnection remote;
   private long bufferedBytes;
   private long lastArrivalMillis;
+  private long lastDeliveryMillis = Long.MIN_VALUE;
   private boolean transmitting;
   private boolean broken;
 
@@ -50,23 +51,27 @@ final class VirtualConnection extends VirtualChannel {
         .getScheduler()
         .schedule(
             link.getDelayMillis() + reverse.getDelayMillis(),
-            () -> {
-              if (isClosed()
-                  || target.isPoweredOff()
-                  || (direct && (link.isCut() || reverse.isCut()))) {
-                return;
-              }
-              if (resolved && target.acceptsAt(address)) {
-                remote =
-                    new VirtualConnection(
-                        /* owner= */ target, /* target= */ owner, address, target.getListener());
-                remote.remote = this;
-                target.addChannel(remote);
-                notifyOpen();
-              } else {
-                terminate("Connection refused");
-              }
-            });
+            () -> passReceiveQueue(() -> completeHandshake(resolved)));
+  }
+
+  private void completeHandshake(boolean resolved) {
+    if (isClosed()
+        || target.isPoweredOff()
+        || (!address.isRelayed()
+            && (link.isCut() || network.selectLink(target, owner, address).isCut()))) {
+      return;
+    }
+    if (resolved && target.acceptsAt(address)) {
+      target.getReceiveQueue().reservePacket(); // The third packet of the handshake
+      remote =
+          new VirtualConnection(
+              /* owner= */ target, /* target= */ owner, address, target.getListener());
+      remote.remote = this;
+      target.addChannel(remote);
+      notifyOpen();
+    } else {
+      terminate("Connection refused");
+    }
   }
 
   @Override
@@ -151,6 +156,18 @@ final class VirtualConnection extends VirtualChannel {
     transmitting = false;
   }
 
+  /** Runs {@code delivery} after the target's queue, and after all earlier segments. */
+  private void passReceiveQueue(Runnable delivery) {
+    long nowMillis = network.getScheduler().getMonotonicMillis();
+    long delayMillis = target.getReceiveQueue().reserveSegment();
+    if (delayMillis == 0 && lastDeliveryMillis < nowMillis) {
+      delivery.run();
+    } else {
+      lastDeliveryMillis = Math.max(lastDeliveryMillis, nowMillis + delayMillis);
+      network.getScheduler().schedule(lastDeliveryMillis - nowMillis, delivery);
+    }
+  }
+
   private void growWindow(int acknowledgedBytes) {
     freeWindowBytes += 2L * acknowledgedBytes;
     if (!transmitting) {
@@ -174,7 +191,8 @@ final class VirtualConnection extends VirtualChannel {
         () -> {
           broken |= cutAtDeparture || link.isCut();
           if (!broken) {
-            packet.delivery().run();
+            owner.getReceiveQueue().reservePacket(); // The acknowledgement
+            passReceiveQueue(packet.delivery());
             if (hasSlowStart()) {
               scheduler.schedule(link.getDelayMillis(), () -> growWindow(packet.byteCount()));
             }

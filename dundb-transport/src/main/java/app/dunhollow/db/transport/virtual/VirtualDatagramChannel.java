@@ -28,7 +28,10 @@ final class VirtualDatagramChannel extends VirtualChannel {
   @Override
   public void sendPacket(byte[] packet) {
     if (!isClosed() && (!resolved || address.isRelayed() || target.isDirectlyReachable())) {
-      network.selectLink(owner, target, address).sendDatagram(packet.length, () -> arrive(packet));
+      network
+          .selectLink(owner, target, address)
+          .sendDatagram(
+              packet.length, () -> target.getReceiveQueue().receiveDatagram(() -> arrive(packet)));
     }
   }
 
@@ -79,11 +82,13 @@ final class VirtualDatagramChannel extends VirtualChannel {
             .selectLink(owner, target, address)
             .sendDatagram(
                 packet.length,
-                () -> {
-                  if (equals(remote)) {
-                    VirtualDatagramChannel.this.deliverPacket(packet);
-                  }
-                });
+                () -> target.getReceiveQueue().receiveDatagram(() -> arriveAtDialer(packet)));
+      }
+    }
+
+    private void arriveAtDialer(byte[] packet) {
+      if (equals(remote)) {
+        VirtualDatagramChannel.this.deliverPacket(packet);
       }
     }
 

@@ -44,6 +44,7 @@ public final class VirtualTransport implements PacketNetwork {
   private final Set<VirtualChannel> channels = new LinkedHashSet<>();
   private final VirtualDirectory directory = new VirtualDirectory(this);
   private final Bottleneck uplink = new Bottleneck();
+  private final ReceiveQueue receiveQueue;
   private @Nullable PacketListener listener;
   private Executor eventExecutor = Runnable::run;
   private Object publicHost = this;
@@ -57,6 +58,7 @@ public final class VirtualTransport implements PacketNetwork {
     this.network = network;
     this.id = id;
     this.addresses = List.copyOf(addresses);
+    receiveQueue = new ReceiveQueue(network.getScheduler());
   }
 
   /** Returns the production session layer of a new process, without its cryptography. */
@@ -158,6 +160,10 @@ public final class VirtualTransport implements PacketNetwork {
   /** Returns the bottleneck of everything that this machine sends. */
   public Bottleneck getUplink() {
     return uplink;
+  }
+
+  public ReceiveQueue getReceiveQueue() {
+    return receiveQueue;
   }
 
   /** Makes this machine share its IP address with all that have an equal {@code host}. */
