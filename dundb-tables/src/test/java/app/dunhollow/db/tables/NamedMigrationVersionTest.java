@@ -1,5 +1,9 @@
 package app.dunhollow.db.tables;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -111,19 +115,64 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertThat(first.query(sql)).isIn(resultsOfOneRun).isEqualTo(second.query(sql));
   }
 
-  @Test
-  @ExpectedToFail("The effective run's result looks like a late input to the next conversion")
-  void otherStatementRepeatsNoLaterConversionWithAnEditedInput() {
-    executeSynced("ALTER TABLE tasks ADD is_long DEFAULT 1");
-    // The run of the lower id is the effective one.
-    TestDevice editor = first.id.compareTo(second.id) < 0 ? first : second;
-    TestDevice other = editor == first ? second : first;
-    other.migrate("units", TO_SECONDS.replace("duration * 60", "60 * duration"));
-    editor.migrate("units", TO_SECONDS);
-    editor.migrate("margin", "UPDATE tasks SET duration = duration + 1 WHERE is_long");
-    editor.execute("UPDATE tasks SET is_long = 0");
+  /** Either device's run of "units" can be the effective one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          UPDATE tasks SET duration = duration + 1 WHERE is_long | tasks
+          UPDATE tasks SET duration = duration + 0; UPDATE tasks SET duration = duration + is_long | tasks
+          CREATE TABLE totals (duration); INSERT INTO totals SELECT duration + is_long FROM tasks | totals
+          """)
+  void otherStatementRepeatsNoLaterConversionWithAnEditedInput(
+      String laterSql, String table, @TempDir Path directory) throws IOException {
+    for (int editorIndex = 0; editorIndex < 2; editorIndex++) {
+      try (TestCluster cluster = new TestCluster(Files.createTempDirectory(directory, "run"), 1, 2)) {
+        TestDevice editor = cluster.devices.get(editorIndex);
+        TestDevice other = cluster.devices.get(1 - editorIndex);
+        editor.execute(
+            "CREATE TABLE tasks (duration, is_long)", "INSERT INTO tasks VALUES (1, 1)");
+        other.receiveFrom(editor);
+        other.migrate("units", TO_SECONDS.replace("duration * 60", "60 * duration"));
+        editor.migrate("units", TO_SECONDS);
+        editor.migrate("margin", laterSql);
+        editor.execute("UPDATE tasks SET is_long = 0");
+        for (TestDevice device : List.of(other, editor, other, editor)) {
+          cluster.syncDevice(device, cluster.devices);
+          device.migrateLateRows();
+        }
 
-    assertFirstRows("SELECT duration FROM tasks", "[[61]]");
+        assertThat(editor.query("SELECT duration FROM " + table)).isEqualTo("[[61]]");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 61", "-2, 0"})
+  void lateEditRepeatsALaterConversionOnlyIfItChangesItsInput(int duration, int expectedTotal) {
+    executeSynced("ALTER TABLE tasks ADD bonus DEFAULT 1");
+    first.migrate("units", "UPDATE tasks SET duration = iif(duration > 0, 60, 0)");
+    first.migrate("total", "ALTER TABLE tasks ADD total; UPDATE tasks SET total = duration + bonus");
+    first.execute("UPDATE tasks SET bonus = 0");
+    clock.wallMillis += 5_000;
+    second.execute("UPDATE tasks SET duration = " + duration);
+
+    assertFirstRows("SELECT total FROM tasks", "[[" + expectedTotal + "]]");
+  }
+
+  @Test
+  void lateInputOfOneOutputKeepsAnotherWhoseInputResultIsUnchanged() {
+    executeSynced("ALTER TABLE tasks ADD bonus DEFAULT 1; ALTER TABLE tasks ADD tag DEFAULT 'a'");
+    first.migrate("units", "UPDATE tasks SET duration = iif(duration > 0, 60, 0)");
+    first.migrate(
+        "total",
+        "ALTER TABLE tasks ADD total; ALTER TABLE tasks ADD label; UPDATE tasks SET total = duration + bonus, label = upper(tag)");
+    first.execute("UPDATE tasks SET bonus = 0");
+    clock.wallMillis += 5_000;
+    second.execute("UPDATE tasks SET duration = 2, tag = 'b'");
+
+    assertFirstRows("SELECT total, label FROM tasks", "[[61, B]]");
   }
 
   /** Three app versions increment and reset one counter, which two migrations convert. */

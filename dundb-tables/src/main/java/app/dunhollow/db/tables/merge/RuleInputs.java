@@ -1,5 +1,11 @@
 package app.dunhollow.db.tables.merge;
 
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import app.dunhollow.db.tables.row.BinaryWriter;
+import app.dunhollow.db.core.crypto.Hashes;
+import static java.util.stream.Collectors.toList;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.id.MachineId;
@@ -33,8 +39,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A rule's <em>mark</em> is a cell of the source row with the version of its results. That
  * version follows the latest earlier input, and its salt has a hash of all of them and of the
  * statement. So the results of a run with another statement count as outdated.
+ *
+ * <p>Once a row has a later input, its results cannot be reproduced. So a mark comes with hashes of
+ * the inputs that are results themselves, and one that is only written again changes nothing.
  */
 public final class RuleInputs {
+
+  private static final String HASHES_SUFFIX = "h";
 
   private final RowRule rule;
   private final String markColumnId;
@@ -47,6 +58,13 @@ public final class RuleInputs {
   private final Version insertVersion;
 
   private @Nullable Version latestEarlier;
+
+  /** Like {@link #latestEarlier}, without {@link #resultInputs}. */
+  private Version latestChange = Version.ZERO;
+
+  /** The earlier inputs that other rules have computed, by stored id. */
+  private final Map<String, Cell> resultInputs = new LinkedHashMap<>(0);
+
   private boolean hasLaterInput;
   private int hash;
 
@@ -83,7 +101,10 @@ public final class RuleInputs {
           cell == null || cell.version().equals(state.base().version())
               ? insertVersion
               : cell.version();
-      if (isEarlier(version) || !isDropped) {
+      if (cell != null && MigrationStage.isResult(version) && isEarlier(version)) {
+        resultInputs.put(storedId, new Cell(version, cell.value()));
+        addEarlierVersion(version, MigrationStage.computeRunFingerprint(version));
+      } else if (isEarlier(version) || !isDropped) {
         addVersion(version);
       }
       if (sum != null) {
@@ -138,9 +159,50 @@ public final class RuleInputs {
     if (latestEarlier == null || mark == null) {
       return latestEarlier != null;
     }
-    return hasLaterInput
-        ? latestEarlier.isAfter(mark.version())
-        : mark.version().salt() != getSalt();
+    return hasLaterInput ? hasChangeAfter(mark.version()) : mark.version().salt() != getSalt();
+  }
+
+  /** Returns whether an earlier input follows {@code version}, except an unchanged result. */
+  public boolean hasChangeAfter(Version version) {
+    return latestChange.isAfter(version)
+        || resultInputs.entrySet().stream()
+            .anyMatch(
+                input -> input.getValue().version().isAfter(version) && !isSeenByMark(input));
+  }
+
+  /** Returns the cells that mark the row as converted at {@code version}. */
+  public Map<String, Cell> createMarkCells(Version version, @Nullable Object markValue) {
+    Map<String, Cell> cells = new LinkedHashMap<>();
+    cells.put(markColumnId, new Cell(version, markValue));
+    // The hashes are read only if another input is later.
+    if (!resultInputs.isEmpty() && rule.inputIds().size() > 1) {
+      ByteString hashes =
+          ByteString.copyFrom(
+              resultInputs.entrySet().stream().map(RuleInputs::hashInput).collect(toList()));
+      cells.put(markColumnId + HASHES_SUFFIX, new Cell(version, hashes));
+    }
+    return cells;
+  }
+
+  private boolean isSeenByMark(Map.Entry<String, Cell> input) {
+    Cell cell = state.findVisibleCell(markColumnId + HASHES_SUFFIX);
+    if (mark == null
+        || cell == null
+        || !cell.version().equals(mark.version())
+        || !(cell.value() instanceof ByteString hashes)) {
+      return false;
+    }
+    ByteString inputHash = hashInput(input);
+    return IntStream.range(0, hashes.size() / Long.BYTES)
+        .anyMatch(index -> hashes.substring(index * Long.BYTES).startsWith(inputHash));
+  }
+
+  private static ByteString hashInput(Map.Entry<String, Cell> input) {
+    BinaryWriter writer = new BinaryWriter();
+    writer.writeText(input.getKey());
+    writer.writeValue(input.getValue().value());
+    return Hashes.computeHash("dundb/migration-input/1", writer.toByteString())
+        .substring(0, Long.BYTES);
   }
 
   /** Returns whether the row still has all the values from which its results derive. */
@@ -231,19 +293,24 @@ public final class RuleInputs {
 
   private void addVersion(Version version) {
     if (isEarlier(version)) {
-      latestEarlier = latestEarlier == null ? version : Version.max(latestEarlier, version);
-      hash = 31 * hash + MigrationStage.computeRunFingerprint(version);
+      latestChange = Version.max(latestChange, version);
+      addEarlierVersion(version, MigrationStage.computeRunFingerprint(version));
     } else {
       hasLaterInput = true;
     }
+  }
+
+  private void addEarlierVersion(Version version, int fingerprint) {
+    latestEarlier = latestEarlier == null ? version : Version.max(latestEarlier, version);
+    hash = 31 * hash + fingerprint;
   }
 
   /** The version of {@code sum} is that of the latest increment of any column of the row. */
   private void addSum(Cell sum, boolean isDropped) {
     if (isDropped || isEarlier(sum.version())) {
       Version version = isEarlier(sum.version()) ? sum.version() : insertVersion;
-      latestEarlier = latestEarlier == null ? version : Version.max(latestEarlier, version);
-      hash = 31 * hash + Objects.hashCode(sum.value());
+      latestChange = Version.max(latestChange, version);
+      addEarlierVersion(version, Objects.hashCode(sum.value()));
     } else {
       hasLaterInput = true;
     }

@@ -38,7 +38,6 @@ final class ColumnResults {
   private final RuleEvaluator evaluator;
   private final CounterResets resets;
   private final MachineId author;
-  private final String markColumnId;
 
   /** {@code table} is the group's definition of the rule's source. */
   ColumnResults(
@@ -53,7 +52,6 @@ final class ColumnResults {
     evaluator = getEvaluator.apply(rule);
     resets = new CounterResets(store.getCatalog().getMigrations(), table.getId(), getEvaluator);
     this.author = author;
-    markColumnId = rule.createMarkColumnId();
   }
 
   /** Returns the results of a pending row with its mark, and otherwise corrections of counters. */
@@ -102,7 +100,7 @@ final class ColumnResults {
     }
     cells.putAll(increments.cells());
     if (isPending) {
-      cells.put(markColumnId, new Cell(version, skippedOutputs == 0 ? null : skippedOutputs));
+      cells.putAll(inputs.createMarkCells(version, skippedOutputs == 0 ? null : skippedOutputs));
     }
     return cells.isEmpty()
         ? List.of()
@@ -145,7 +143,7 @@ final class ColumnResults {
       return false;
     }
     RuleInputs own = inputs.selectOutput(storedId);
-    return !own.hasOnlyEarlierInputs() && !own.getBasis().isAfter(result.version());
+    return !own.hasOnlyEarlierInputs() && !own.hasChangeAfter(result.version());
   }
 
   private boolean isDefault(String storedId, @Nullable Object value) {

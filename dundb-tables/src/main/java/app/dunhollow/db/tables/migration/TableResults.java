@@ -130,12 +130,13 @@ final class TableResults {
           }
         });
     if (isPending) {
-      Cell mark = new Cell(version, keys.getSize() == 0 ? null : keys.toByteString());
+      Map<String, Cell> mark =
+          inputs.createMarkCells(version, keys.getSize() == 0 ? null : keys.toByteString());
       updates.add(
           new RowUpdate(
               rule.sourceId(),
               sourceKey,
-              new RowState(Base.NONE, Map.of(markColumnId, mark)),
+              new RowState(Base.NONE, mark),
               Set.of()));
     }
     return updates;
