@@ -85,6 +85,24 @@ An id from the statement's text was rejected, because a corrected statement woul
 Adding a rebuild of two columns to the property test failed 2 of 150 seeds: an older version's increment of one column recomputed the other, over a newer version's edit. All inputs of a statement had counted for each of its results.
 Now a result's inputs are the columns that its own assignment and the statement's other clauses name. 300 seeds pass.
 
+The results still shared one version, which follows the latest input of any of them. A device that converted a late increment thus rewrote `minutes` too, and replaced an edit of it that
+it had not received (seed 233). Each result now follows its own inputs. A stale run can then win one result's tie and lose the mark's, so a merge of two marks also compares the values.
+
+## A result that is written again
+
+A result gets a new version when another run's statement replaces it, or when a late edit gives it the same value. The next conversion took that for a late input, and ran again with an input that a newer version had edited since: 60 instead of 61.
+
+| Option | Assessment |
+| --- | --- |
+| Keep each input's value from before its edit | Not built. It is exact, but an overwritten value would outlive every purge. |
+| Flag a repetition in the version's salt | Not built. The flag must pass through each later rule, and it would hide a late input that a device without that rule had converted. |
+| **The mark has a hash of each input that is a result** | It costs 8 bytes per such input, in rules with several inputs. A result whose value does change counts like an older version's write. |
+
+## Runs at different revisions
+
+A conversion in place is a rebuild. If one device had run another migration first, its run had higher revisions, and its rebuild undid the other run's next statement, a column rename. The column that
+the migration then added got a suffix (seed 169). A repeated conversion is now skipped at any revision.
+
 ## OR IGNORE
 
 A CHECK is a function of one result, so the rule keeps it. A UNIQUE value of another row is not. Refusing would have excluded the common `INSERT OR IGNORE` of default rows into a table that has rows.

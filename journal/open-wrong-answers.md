@@ -62,7 +62,6 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 | A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |
 | Hibernate's `LocalDateTime` | Text in new groups | [Built](bugs/hibernate-default-time-values.md). An earlier group's integers do not name their writer's zone. |
 | A device lacks an earlier named migration | Treat a write as earlier if it sets a replaced column, or is an insert without an added one | Built. An update of another column, and a row that feeds another table, give no such evidence. A stage would have to name the set of known migrations, not count them. |
-| One migration name with different statements | [One effective run](named-migrations.md#one-name-with-different-statements) | Built; 249 of 250 seeds pass. Replacing the other run's result repeats the later conversions of it, and a row no longer has an input's value from before an edit. Not writing an equal result would let an outdated one win a tie. |
 | An uncorrelated subquery in an upsert | `CachedSubqueries` saves the row of the first evaluation | Built for scalar and row values and EXISTS, also in triggers. An IN list would have to be held in the heap, and a saved value loses its JSON subtype. |
 | A decimal beside JSON text | `numbers_become_decimal_text`: the decimal stays text, and each equal number becomes that text | Fixes it, and no other test fails. But the far more common `SELECT amount FROM t UNION SELECT ?` would then return text for a number. |
 | A decimal in a sorted compound query | An outer query sorts | Built for named results of the outermost query. |

@@ -1,12 +1,11 @@
 package app.dunhollow.db.tables;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,9 +13,11 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A conversion in place, on two devices whose apps have different migrations. */
@@ -128,11 +129,11 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
   void otherStatementRepeatsNoLaterConversionWithAnEditedInput(
       String laterSql, String table, @TempDir Path directory) throws IOException {
     for (int editorIndex = 0; editorIndex < 2; editorIndex++) {
-      try (TestCluster cluster = new TestCluster(Files.createTempDirectory(directory, "run"), 1, 2)) {
+      try (TestCluster cluster =
+          new TestCluster(Files.createTempDirectory(directory, "run"), 1, 2)) {
         TestDevice editor = cluster.devices.get(editorIndex);
         TestDevice other = cluster.devices.get(1 - editorIndex);
-        editor.execute(
-            "CREATE TABLE tasks (duration, is_long)", "INSERT INTO tasks VALUES (1, 1)");
+        editor.execute("CREATE TABLE tasks (duration, is_long)", "INSERT INTO tasks VALUES (1, 1)");
         other.receiveFrom(editor);
         other.migrate("units", TO_SECONDS.replace("duration * 60", "60 * duration"));
         editor.migrate("units", TO_SECONDS);
@@ -153,7 +154,8 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
   void lateEditRepeatsALaterConversionOnlyIfItChangesItsInput(int duration, int expectedTotal) {
     executeSynced("ALTER TABLE tasks ADD bonus DEFAULT 1");
     first.migrate("units", "UPDATE tasks SET duration = iif(duration > 0, 60, 0)");
-    first.migrate("total", "ALTER TABLE tasks ADD total; UPDATE tasks SET total = duration + bonus");
+    first.migrate(
+        "total", "ALTER TABLE tasks ADD total; UPDATE tasks SET total = duration + bonus");
     first.execute("UPDATE tasks SET bonus = 0");
     clock.wallMillis += 5_000;
     second.execute("UPDATE tasks SET duration = " + duration);
@@ -173,6 +175,42 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     second.execute("UPDATE tasks SET duration = 2, tag = 'b'");
 
     assertFirstRows("SELECT total, label FROM tasks", "[[61, B]]");
+  }
+
+  /** The other device converts its increment before or after it has received the first run. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lateInputOfOneOutputKeepsAConcurrentEditOfAnother(boolean receivesRun) {
+    String sql = "UPDATE tasks SET duration = duration * 60, points = points * 10";
+    first.migrate("units", sql);
+    if (receivesRun) {
+      second.receiveFrom(first);
+    }
+    first.execute("UPDATE tasks SET duration = 7");
+    clock.wallMillis += 5_000;
+    second.execute("UPDATE tasks SET points = points + 1");
+    second.migrate("units", sql);
+    second.migrateLateRows();
+
+    assertFirstRows("SELECT duration, points FROM tasks", "[[7, 20]]");
+  }
+
+  /** Each earlier migration of the second device raises the revisions of its run. */
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "2, 1000", "2, -1000"})
+  void runsAtDifferentRevisionsKeepAReplacedColumnsName(int migrationCount, long offsetMillis) {
+    String sql =
+        SCALE_POINTS
+            + "ALTER TABLE tasks RENAME duration TO former; ALTER TABLE tasks ADD duration INTEGER; UPDATE tasks SET duration = former * 3; ALTER TABLE tasks DROP former";
+    clock.wallMillis += 5_000;
+    first.migrate("units", sql);
+    clock.wallMillis += offsetMillis;
+    for (int index = 0; index < migrationCount; index++) {
+      second.migrate("notes-" + index, "CREATE TABLE notes" + index + " (body)");
+    }
+    second.migrate("units", sql);
+
+    assertFirstRows("SELECT duration, points FROM tasks", "[[3, 10]]");
   }
 
   /** Three app versions increment and reset one counter, which two migrations convert. */

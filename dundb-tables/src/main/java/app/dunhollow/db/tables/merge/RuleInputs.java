@@ -1,16 +1,13 @@
 package app.dunhollow.db.tables.merge;
 
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import app.dunhollow.db.tables.row.BinaryWriter;
-import app.dunhollow.db.core.crypto.Hashes;
-import static java.util.stream.Collectors.toList;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toList;
 
+import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryReader;
+import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -27,9 +24,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,8 +166,7 @@ public final class RuleInputs {
   public boolean hasChangeAfter(Version version) {
     return latestChange.isAfter(version)
         || resultInputs.entrySet().stream()
-            .anyMatch(
-                input -> input.getValue().version().isAfter(version) && !isSeenByMark(input));
+            .anyMatch(input -> input.getValue().version().isAfter(version) && !isSeenByMark(input));
   }
 
   /** Returns the cells that mark the row as converted at {@code version}. */
@@ -235,12 +234,15 @@ public final class RuleInputs {
 
   /** Returns the version of new results, which also exceeds {@code held}. */
   public Version createVersion(Version held, MachineId author) {
-    Version highest =
-        Version.max(
-            held,
-            Version.max(getBasis(), Version.max(state.base().version(), state.base().floor())));
+    Version highest = findVersionToExceed(held);
     return (mark == null ? highest : Version.max(highest, mark.version()))
         .createNext(0, author, getSalt());
+  }
+
+  /** Returns the highest of {@code held}, the earlier inputs and the row's insert. */
+  public Version findVersionToExceed(Version held) {
+    return Version.max(
+        held, Version.max(getBasis(), Version.max(state.base().version(), state.base().floor())));
   }
 
   public boolean hasEarlierInsert() {

@@ -10,6 +10,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.CatalogTable;
@@ -24,6 +25,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -54,12 +56,12 @@ final class ColumnResults {
     this.author = author;
   }
 
-  /** Returns the results of a pending row with its mark, and otherwise corrections of counters. */
+  /**
+   * Returns the results of a pending row with its mark, and otherwise corrections of outdated ones.
+   */
   List<RowUpdate> listUpdates(ByteString key, RowState state, RuleInputs inputs) {
     boolean isPending = inputs.isPending();
-    if (!isPending
-        && !(inputs.hasOnlyEarlierInputs()
-            && rule.target().columns().stream().anyMatch(Column::isCounter))) {
+    if (!isPending && !inputs.hasOnlyEarlierInputs()) {
       return List.of();
     }
     Version held = Version.ZERO;
@@ -87,13 +89,16 @@ final class ColumnResults {
                 ? resets.computeTotal(key, state, output.getValue())
                 : toCount(value) - findInitialCount(key, state, inputs, column, outputIndex);
         increments = increments.merge(createTotal(state, output.getValue(), amount, version));
-      } else if (isPending && hasLaterEdit(state, inputs, column, output.getValue())) {
+      } else if (hasLaterEdit(state, inputs, column, output.getValue())) {
         skippedOutputs |= RuleInputs.toOutputBit(rule, output.getValue());
-      } else if (isPending && !hasFinalResult(state, inputs, output.getValue())) {
-        cells.put(output.getValue(), new Cell(version, value));
+      } else if (!hasFinalResult(state, inputs, output.getValue())) {
         Cell replaced = state.findVisibleCell(output.getValue());
-        if (replaced != null && inputs.isEarlier(replaced.version())) {
-          overwritten.add(replaced.version().computeFingerprint());
+        Cell result = createResult(inputs, output.getValue(), replaced, new Cell(version, value));
+        if (result != null) {
+          cells.put(output.getValue(), result);
+          if (replaced != null && inputs.isEarlier(replaced.version())) {
+            overwritten.add(replaced.version().computeFingerprint());
+          }
         }
       }
       outputIndex++;
@@ -107,15 +112,36 @@ final class ColumnResults {
         : List.of(new RowUpdate(table.getId(), key, new RowState(Base.NONE, cells), overwritten));
   }
 
+  /**
+   * Returns the cell that gives the output {@code storedId} the value of {@code computed}, or null
+   * if {@code held} can stay. It follows only that output's own inputs, so that a late input of
+   * another output does not make it replace a concurrent edit.
+   */
+  private @Nullable Cell createResult(
+      RuleInputs inputs, String storedId, @Nullable Cell held, Cell computed) {
+    RuleInputs own = inputs.selectOutput(storedId);
+    if (inputs.isPending() && own.getBasis().equals(inputs.getBasis())) {
+      return computed;
+    }
+    boolean holdsResult = held != null && MigrationStage.isResult(held.version());
+    Version heldVersion = holdsResult ? requireNonNull(held).version() : Version.ZERO;
+    boolean isCurrent =
+        holdsResult
+            && MigrationStage.getStage(heldVersion) == rule.stage()
+            && heldVersion.isAfter(own.getBasis())
+            && Objects.equals(requireNonNull(held).value(), computed.value());
+    return isCurrent || (!inputs.isPending() && !holdsResult)
+        ? null
+        : new Cell(
+            own.findVersionToExceed(heldVersion).createNext(0, author, computed.version().salt()),
+            computed.value());
+  }
+
   /** Returns whether an app has written the output after the inputs that may replace it. */
   private boolean hasLaterEdit(RowState state, RuleInputs inputs, Column column, String storedId) {
     Cell cell = state.findVisibleCell(storedId);
-    Cell mark = inputs.getMark();
     if (cell == null
-        || (state.cells().containsKey(storedId)
-            && MigrationStage.isResult(cell.version())
-            && (MigrationStage.getStage(cell.version()) <= rule.stage()
-                || (mark != null && mark.version().equals(cell.version()))))) {
+        || (state.cells().containsKey(storedId) && isResultOfRun(cell.version(), inputs))) {
       return false;
     }
     // An app that does not know the column inserts its default.
@@ -131,6 +157,15 @@ final class ColumnResults {
     return rule.replacesColumn(column.id())
         ? replaced == null || !replaced.version().isAfter(cell.version())
         : !inputs.selectOutput(storedId).getBasis().isAfter(cell.version());
+  }
+
+  /** Another run can have given the statement a higher stage. */
+  private boolean isResultOfRun(Version version, RuleInputs inputs) {
+    Cell mark = inputs.getMark();
+    return MigrationStage.isResult(version)
+        && (MigrationStage.getStage(version) <= rule.stage()
+            || (mark != null && mark.version().salt() == version.salt())
+            || (inputs.hasEarlierInsert() && !RetainedRow.isDerived(version)));
   }
 
   /**

@@ -133,11 +133,7 @@ final class TableResults {
       Map<String, Cell> mark =
           inputs.createMarkCells(version, keys.getSize() == 0 ? null : keys.toByteString());
       updates.add(
-          new RowUpdate(
-              rule.sourceId(),
-              sourceKey,
-              new RowState(Base.NONE, mark),
-              Set.of()));
+          new RowUpdate(rule.sourceId(), sourceKey, new RowState(Base.NONE, mark), Set.of()));
     }
     return updates;
   }

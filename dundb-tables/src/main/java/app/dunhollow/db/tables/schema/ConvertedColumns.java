@@ -20,6 +20,23 @@ final class ConvertedColumns {
   }
 
   /**
+   * Returns whether {@code change} is another run of a conversion among the {@code earlier} changes
+   * of {@code table}. At a higher revision, it would undo what has followed the first run.
+   */
+  static boolean isRepetition(CatalogTable table, List<SchemaChange> earlier, SchemaChange change) {
+    return change.action() == SchemaChange.Action.REBUILD
+        && earlier.stream()
+            .filter(
+                other ->
+                    other.storedIds().equals(change.storedIds())
+                        && other.definition().equals(change.definition()))
+            .anyMatch(
+                other ->
+                    change.storedIds().stream()
+                        .anyMatch(id -> !findConvertedId(table, List.of(other), id).equals(id)));
+  }
+
+  /**
    * Returns {@code rebuild} of {@code table} with the ids that the {@code earlier} changes gave.
    */
   static SchemaChange keepConversions(

@@ -154,6 +154,12 @@ final class SchemaHistory {
         && !migrations.add(change.withoutVersion())) {
       return;
     }
+    CatalogTable changed = objects.getTables().get(change.tableId());
+    if (changed != null
+        && ConvertedColumns.isRepetition(
+            changed, changesByTable.getOrDefault(changed.getId(), List.of()), change)) {
+      return;
+    }
     SchemaChange resolved = resolveAliases(change);
     if (change.action().isMigration()
         && !resolved.equals(change)
