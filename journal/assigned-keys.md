@@ -20,6 +20,21 @@ These probabilities are computed, not measured. "Steady" is two devices that eac
 A device number would never collide, except on cloned disks, where it always would. 53 bits would fit a JavaScript number,
 and multiply each figure by 1,024.
 
+## A slot per device
+
+The offset's high 6 bits are now a slot. A device takes the first one, from that of its id, that no earlier admission has. An offline member thus keeps its slot while others join.
+The chances are computed, as multiples of the table's last row.
+
+| Slot | Admitted in turn | Admitted concurrently | Copies with one id |
+| --- | --- | --- | --- |
+| None | 1 | 1 | 1 |
+| The device's index, in 10 bits (`key_slot_per_device`) | 0 | 2,000 | 2,000 |
+| A part of the range that shrinks as devices join (not built) | 1 while the member is offline, then 0 | 1 | The device count |
+| **6 bits from the id, with probing** | 0 for the first 64 | 1, or up to 2 in their first opens | 128 |
+
+A device's own opens share its slot, and two of them can assign keys in one second. So the offset is stored once per open, and the next open moves it by a quarter to three quarters of the slot.
+A copy that takes a new id also takes a new slot. Before, a clone of a running process kept its original's offset, and collided in every second in which both inserted.
+
 ## Getting the key into the row
 
 Only the last option was built; the others fail by reasoning.

@@ -11,7 +11,7 @@ Each ran once, with the test classes of its area. "Fixes" means that the row's m
 | An UPDATE of a removed member's row | Name the insert's author, and [repeat the row](late-entries.md#a-refused-definition) | Both are built. Commits of earlier releases cannot change, and the repetition needs level 2 and has a size limit. |
 | A late attestation | Hosts write empty attestations | [Built](bugs/replicated-before-attestation.md). A host of 42a1f311 writes none, so the timeout remains for it. |
 | Memory clones | End the session at a step of the wall clock | [Built](bugs/memory-clones-share-counter-total.md). Until its clock is stepped, nothing in a copy shows that it is one. A snapshot merge cannot use the commits that it lacks to add the displaced increments: after a fork, `SnapshotCoverage` also counts those before the fork (found by reading). |
-| Equal assigned keys | `key_slot_per_device`: 10 bits of the offset are the device's index | Fixes it. But clones, and devices that were admitted concurrently, share a slot and have 21 random bits: 1 in 100,000 at 10 keys a second, against 1 in 200 million (computed). |
+| Equal assigned keys | [A slot per device](assigned-keys.md#a-slot-per-device) | Built. Two devices that do not know each other's admission cannot agree on a slot. The earlier `key_slot_per_device` gave them the same one. |
 | A removed copy keeps the original's key | `removal_of_copy_removes_old_key` | The copy derives no new key. But the original is removed too, and three other tests fail. So does the marked one, in which the only admin removes her own copy. A removal [through the account](../docs/accounts.md#removing-a-device) is not affected. |
 
 Giving the losing row a new key was not built: two devices also insert one key on purpose, when they copy it from another table, and would get a duplicate.

@@ -135,6 +135,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
       store.getChecksums().loadAndVerify(keyValues, store);
       store.upgradeObjects();
       store.verifyHiddenKeys();
+      connection.getKeyGenerator().loadOffset(store);
       SearchIndexes.dropOutdatedIndexes(connection, store.getCatalog());
     } catch (RuntimeException | Error e) {
       connection.close();
@@ -323,6 +324,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   @Override
   public void setIdentities(List<Identity> identities, Supplier<Collection<MachineId>> devices) {
     ownAuthors.getSealer().setIdentities(identities, devices);
+    connection.getKeyGenerator().setDevice(identities.get(identities.size() - 1).getId(), devices);
   }
 
   @Override

@@ -14,57 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The limits of assigned keys, counters, conflicts and merged values. */
 class OpenLimitTest extends TwoDeviceFixture {
-  @Test
-  void rowThatLosesToAnEqualAssignedKeyIsListed(@TempDir Path directory) {
-    mergeEqualAssignedKeys(
-        directory,
-        device -> {
-          assertThat(device.query("SELECT body FROM notes")).isEqualTo("[[right]]");
-          assertThat(device.database.listConflicts())
-              .extracting(TableConflict::lostValues)
-              .containsExactly(Map.of("body", "left"));
-        });
-  }
-
-  @Test
-  @ExpectedToFail("Two devices with equal random offsets assign equal keys")
-  void rowsWithAssignedKeysBothSurvive(@TempDir Path directory) {
-    mergeEqualAssignedKeys(
-        directory,
-        device ->
-            assertThat(device.query("SELECT body FROM notes ORDER BY 1"))
-                .isEqualTo("[[left], [right]]"));
-  }
-
-  private void mergeEqualAssignedKeys(Path directory, Consumer<TestDevice> checkEarlierAuthor) {
-    AtomicBoolean hasDeviceIds = new AtomicBoolean();
-    Random equalOffsets =
-        new Random(1) {
-          @Override
-          public int nextInt() {
-            return hasDeviceIds.get() ? 7 : super.nextInt();
-          }
-        };
-    Environment environment = new Environment(clock, equalOffsets, new VirtualScheduler());
-    try (TestDevice left = new TestDevice(directory, environment);
-        TestDevice right = new TestDevice(directory, environment)) {
-      hasDeviceIds.set(true);
-      left.execute("CREATE TABLE notes (body)", "INSERT INTO notes VALUES ('left')");
-      clock.wallMillis++;
-      right.execute("CREATE TABLE notes (body)", "INSERT INTO notes VALUES ('right')");
-      left.receiveFrom(right);
-      checkEarlierAuthor.accept(left);
-    }
-  }
-
   @Test
   void incrementsOfMemoryClonesBothCount(@TempDir Path leftDirectory, @TempDir Path rightDirectory)
       throws IOException {

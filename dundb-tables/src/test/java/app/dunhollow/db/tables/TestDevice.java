@@ -59,6 +59,13 @@ public final class TestDevice implements AutoCloseable {
     database = new GroupDatabase(file, GROUP_ID, id, environment, changes -> {});
     DEVICE_IDS.add(id);
     database.setIdentities(List.of(identity), () -> DEVICE_IDS);
+    // The ids of other tests must not decide the slot of this device's keys.
+    database.getTableStore().getConnection().getKeyGenerator().setDevice(id, List::of);
+  }
+
+  /** Replaces the membership by {@code devices}, in the order of their admission. */
+  void setAdmittedDevices(List<MachineId> devices) {
+    database.setIdentities(List.of(identity), () -> devices);
   }
 
   /** Closes this device, and returns it as after a restart. */

@@ -34,7 +34,7 @@ public interface ReplicatedState {
    * Supplies the keys for lost values, which are encrypted for their authors. Called at each load.
    *
    * @param identities all keys of this device, oldest first
-   * @param listDevices returns every device that has been a member
+   * @param listDevices returns every device that has been a member, in the order of admission
    */
   default void setIdentities(
       List<Identity> identities, Supplier<Collection<MachineId>> listDevices) {}

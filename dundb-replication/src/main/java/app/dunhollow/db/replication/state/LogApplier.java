@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.log.EntryItem;
 import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.log.LogItem;
 import app.dunhollow.db.replication.log.SnapshotItem;
+import app.dunhollow.db.replication.membership.AdmissionOrder;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.membership.wire.InvitationRecord;
 import app.dunhollow.db.replication.objects.CommitParts;
@@ -118,7 +119,8 @@ public final class LogApplier {
     this.gate = gate;
     this.deletion = deletion;
     this.tables = tables;
-    tables.setIdentities(machine.listIdentities(), () -> getMembership.get().listAdmittedDevices());
+    tables.setIdentities(
+        machine.listIdentities(), () -> AdmissionOrder.listDevices(getMembership.get()));
     drops = new DropAuthorizations(groupId, tables);
     laterFormats = new LaterFormats(log.getAncestry());
     store.scanBytes(

@@ -375,6 +375,7 @@ public final class LocalTransaction {
     copies.flushRows();
     migration.migrateOwnRows();
     store.updateDroppedTables();
+    store.getConnection().getKeyGenerator().saveOffset(store);
     encoder.getTableIds().forEach(schema::publishLocalColumns);
 
     List<SchemaChange> schemaChanges = schema.getChanges();

@@ -55,6 +55,7 @@ public final class SqlConnection implements AutoCloseable {
   private final DamageListener damageListener;
   private final int cacheKib;
   private final UuidFunction uuidFunction;
+  private final KeyGenerator keyGenerator;
   private final NextKeyFunction nextKeyFunction;
   private final LastInsertFunction lastInsert = new LastInsertFunction();
   private final GuardCache guardCache = new GuardCache();
@@ -90,7 +91,8 @@ public final class SqlConnection implements AutoCloseable {
     this.environment = environment;
     this.damageListener = damageListener;
     uuidFunction = new UuidFunction(environment.random());
-    nextKeyFunction = new NextKeyFunction(environment);
+    keyGenerator = new KeyGenerator(environment);
+    nextKeyFunction = new NextKeyFunction(keyGenerator);
     SQLiteConfig config = new SQLiteConfig();
     cacheKib = readOnly ? MAX_READER_CACHE_KIB : MAX_WRITER_CACHE_KIB;
     config.setCacheSize(-cacheKib);
@@ -308,9 +310,13 @@ public final class SqlConnection implements AutoCloseable {
     return guardCache;
   }
 
+  public KeyGenerator getKeyGenerator() {
+    return keyGenerator;
+  }
+
   /** Returns a number that changes with each generated UUID and each assigned key. */
   public long getKeyGeneratorState() {
-    return uuidFunction.getCallCount() + nextKeyFunction.getLastKey();
+    return uuidFunction.getCallCount() + keyGenerator.getLastKey();
   }
 
   /** Calls {@code action}, which takes its assigned {@code keys} and {@code uuids} in order. */
