@@ -56,7 +56,6 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 
 | Row | Attempt | Result |
 | --- | --- | --- |
-| `caught_up` from a host that was just cut off | `caught_up_reads_two_hosts`: each device syncs with a majority | Fixes it. In virtual time at 50 ms, `caught_up` takes 200 ms instead of 100, each device holds two host connections, and a commit to five devices causes 3,038 bytes instead of 1,519. A cheaper design is not built: the host asks another owner before it answers, in one request per host pair for all waiting groups. |
 | A damaged row of an open group | `verify_read_tables`: an INSERT ... SELECT verifies its sources | Fixes that statement. Copying one of 100,000 rows then takes 227 ms, against 1.3 ms for an unverified read of it, and queries and indexes stay unverified. Page checksums need a VFS, which the driver lacks. |
 | A repair without a manifest | [Manifests](bugs/salvage-delivers-partial-transaction.md), and `withhold_without_manifests` (an experiment) | Manifests are built, and leave this case. The patch fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. Even an exact variant would withhold intact transactions, because only the destroyed records name their rows. |
 | A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |

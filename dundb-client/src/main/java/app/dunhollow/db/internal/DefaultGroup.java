@@ -127,7 +127,7 @@ final class DefaultGroup implements Group {
   @Override
   public GroupStatus awaitCaughtUp(Duration timeout) {
     return statusPublisher.awaitStatus(
-        holder.requestExchange(), DefaultGroup::endsCaughtUpWait, timeout);
+        holder.requestExchange(/* needsMajority= */ true), DefaultGroup::endsCaughtUpWait, timeout);
   }
 
   @Override
@@ -167,7 +167,8 @@ final class DefaultGroup implements Group {
 
   @Override
   public CompletableFuture<GroupStatus> whenCaughtUp() {
-    return statusPublisher.whenStatus(holder.requestExchange(), DefaultGroup::endsCaughtUpWait);
+    return statusPublisher.whenStatus(
+        holder.requestExchange(/* needsMajority= */ true), DefaultGroup::endsCaughtUpWait);
   }
 
   @Override
@@ -445,7 +446,8 @@ final class DefaultGroup implements Group {
   /** Completes when the device has nothing left to send or to receive. */
   CompletableFuture<GroupStatus> whenSynced() {
     return statusPublisher.whenStatus(
-        holder.requestExchange(), status -> endsCaughtUpWait(status) && holder.isDelivered());
+        holder.requestExchange(/* needsMajority= */ true),
+        status -> endsCaughtUpWait(status) && holder.isDelivered());
   }
 
   /** See {@link EngineHolder#close}. */

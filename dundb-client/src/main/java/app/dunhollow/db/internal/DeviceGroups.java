@@ -64,7 +64,7 @@ final class DeviceGroups implements AccountGroups {
 
   @Override
   public Supplier<GroupStatus> requestExchange(GroupId groupId) {
-    return getHolder(groupId).requestExchange();
+    return getHolder(groupId).requestExchange(/* needsMajority= */ false);
   }
 
   @Override

@@ -265,13 +265,13 @@ final class EngineHolder {
    * Requests an exchange, and returns a source of statuses that are caught up only after it. A
    * later engine or watch has only later exchanges.
    */
-  synchronized Supplier<GroupStatus> requestExchange() {
+  synchronized Supplier<GroupStatus> requestExchange(boolean needsMajority) {
     GroupEngine engine = findEngine();
     if (engine == null) {
       long number = context.openGroups().getWatcher().requestExchange();
       return () -> getStatus(number);
     }
-    Supplier<GroupStatus> source = engine.requestExchange();
+    Supplier<GroupStatus> source = engine.requestExchange(needsMajority);
     return () -> engine.equals(state.get()) ? source.get() : getStatus();
   }
 

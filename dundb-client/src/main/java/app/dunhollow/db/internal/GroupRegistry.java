@@ -229,7 +229,7 @@ final class GroupRegistry implements PeerNetwork.StreamAcceptor {
 
   /** Makes every group ask its peers, or its hosts if it is dormant. */
   void requestExchanges() {
-    listOpenReplicas().forEach(Replica::requestExchange);
+    listOpenReplicas().forEach(replica -> replica.requestExchange(/* needsMajority= */ false));
     openGroups.requestExchange();
   }
 

@@ -352,9 +352,9 @@ public final class GroupEngine {
   }
 
   /** Requests an exchange, and returns a source of statuses that are caught up only after it. */
-  public Supplier<GroupStatus> requestExchange() {
+  public Supplier<GroupStatus> requestExchange(boolean needsMajority) {
     oldestAwaitedExchange = replica.getStatus().exchangeNumber() + 1;
-    long exchangeNumber = replica.requestExchange();
+    long exchangeNumber = replica.requestExchange(needsMajority);
     return () -> getStatus(exchangeNumber);
   }
 

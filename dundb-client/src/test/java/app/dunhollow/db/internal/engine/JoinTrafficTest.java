@@ -43,7 +43,7 @@ class JoinTrafficTest {
           uplink.setDelayMillis(900);
           List<Boolean> results = new ArrayList<>();
           for (int index = 0; index < 10; index++) {
-            Supplier<GroupStatus> ownExchange = joiner.requestExchange();
+            Supplier<GroupStatus> ownExchange = joiner.requestExchange(/* needsMajority= */ true);
             scheduler.advanceTime(200);
             assertThat(ownExchange.get().caughtUp()).isFalse();
             results.add(joiner.getStatus().caughtUp());
@@ -58,9 +58,9 @@ class JoinTrafficTest {
         1,
         (scheduler, uplink, joiner) -> {
           uplink.setDelayMillis(900);
-          joiner.requestExchange();
+          joiner.requestExchange(/* needsMajority= */ true);
           scheduler.advanceTime(500);
-          Supplier<GroupStatus> ownExchange = joiner.requestExchange();
+          Supplier<GroupStatus> ownExchange = joiner.requestExchange(/* needsMajority= */ true);
           assertThat(scheduler.runUntil(() -> joiner.getStatus().caughtUp(), 5_000)).isTrue();
           StatusPublisher publisher =
               new StatusPublisher(

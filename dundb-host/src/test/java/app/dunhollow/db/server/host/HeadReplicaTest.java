@@ -61,7 +61,7 @@ class HeadReplicaTest {
     member.start();
     member.writeText("fourth");
     member.awaitReplicated();
-    long exchangeNumber = member.replica.requestExchange();
+    long exchangeNumber = member.replica.requestExchange(/* needsMajority= */ true);
     fleet.waitUntil(() -> member.replica.getStatus().isCaughtUpSince(exchangeNumber));
     fleet.awaitSettled(List.of(founder));
 

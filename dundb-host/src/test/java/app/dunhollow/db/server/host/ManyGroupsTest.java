@@ -77,7 +77,7 @@ class ManyGroupsTest {
     fleet.hosts.stream()
         .filter(host -> host != upstream)
         .forEach(host -> fleet.network.cutLinks(member.transport, host.transport));
-    long exchangeNumber = member.replica.requestExchange();
+    long exchangeNumber = member.replica.requestExchange(/* needsMajority= */ true);
     fleet.waitUntil(() -> member.replica.getStatus().isCaughtUpSince(exchangeNumber));
 
     assertThat(member.texts).isEqualTo(founder.texts);

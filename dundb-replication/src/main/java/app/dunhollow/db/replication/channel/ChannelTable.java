@@ -39,7 +39,8 @@ public final class ChannelTable {
   private final Listener listener;
   private final Set<Channel> openChannels = new LinkedHashSet<>();
   private final List<Channel> channelsWithHeldMessages = new ArrayList<>();
-  private volatile long exchangeNumber;
+  private volatile ExchangeRequest exchangeRequest = ExchangeRequest.NONE;
+  private long completedExchangeNumber;
   private long uncommittedBytes;
   private boolean paused;
   private @Nullable EarlyStream earlyStream;
@@ -92,11 +93,25 @@ public final class ChannelTable {
 
   /** Returns the latest number from {@code Replica.requestExchange}. Any thread. */
   public long getExchangeNumber() {
-    return exchangeNumber;
+    return exchangeRequest.number();
   }
 
-  public void setExchangeNumber(long number) {
-    exchangeNumber = number;
+  public void setExchangeRequest(ExchangeRequest request) {
+    exchangeRequest = request;
+  }
+
+  /** Returns the latest exchange after which this machine has been caught up. */
+  public long getCompletedExchangeNumber() {
+    return completedExchangeNumber;
+  }
+
+  public void completeExchange(long number) {
+    completedExchangeNumber = Math.max(completedExchangeNumber, number);
+  }
+
+  /** Returns whether an exchange that needs a majority of the hosts is incomplete. */
+  public boolean isAwaitingMajority() {
+    return exchangeRequest.majorityNumber() > completedExchangeNumber;
   }
 
   /** See {@code Replica.setPaused}. */

@@ -20,6 +20,7 @@ import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.ReplicaListener;
 import app.dunhollow.db.replication.ReplicaStatus;
 import app.dunhollow.db.replication.channel.Channel;
+import app.dunhollow.db.replication.channel.ExchangeRequest;
 import app.dunhollow.db.replication.channel.ExecutorWatchdog;
 import app.dunhollow.db.replication.channel.OpeningMessage;
 import app.dunhollow.db.replication.channel.SessionHandover;
@@ -34,7 +35,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -67,7 +67,8 @@ final class CommitLoop {
    */
   private final AtomicInteger queuedTaskCount = new AtomicInteger();
 
-  private final AtomicLong exchangeNumber = new AtomicLong();
+  private final AtomicReference<ExchangeRequest> exchange =
+      new AtomicReference<>(ExchangeRequest.NONE);
   final AtomicBoolean paused = new AtomicBoolean();
   private volatile ReplicaStatus status = ReplicaStatus.INITIAL;
   private volatile Machine selectedMachine;
@@ -126,8 +127,8 @@ final class CommitLoop {
     flush();
   }
 
-  long requestExchange() {
-    long number = exchangeNumber.incrementAndGet();
+  long requestExchange(boolean needsMajority) {
+    long number = exchange.updateAndGet(last -> last.createNext(needsMajority)).number();
     queueEvent(() -> {});
     return number;
   }
@@ -154,7 +155,7 @@ final class CommitLoop {
   private void flush(boolean asynchronous) {
     SyncEngine currentEngine = loadEngine();
     try {
-      currentEngine.channels.setExchangeNumber(exchangeNumber.get());
+      currentEngine.channels.setExchangeRequest(exchange.get());
       currentEngine.channels.setPaused(paused.get());
       currentEngine.prepareCommit();
       ReplicaState state = currentEngine.getState();

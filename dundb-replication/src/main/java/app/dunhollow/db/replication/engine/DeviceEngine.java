@@ -304,7 +304,16 @@ final class DeviceEngine extends SyncEngine {
     topology =
         newPhase == GateRecord.Phase.SYNCED
             ? new DeviceTopology(
-                state, loop, sessions, dials, durability, summarizer, repair, backlogs, dialer)
+                state,
+                loop,
+                channels,
+                sessions,
+                dials,
+                durability,
+                summarizer,
+                repair,
+                backlogs,
+                dialer)
             : null;
     reviewMembership();
     loop.markTopologyChanged();

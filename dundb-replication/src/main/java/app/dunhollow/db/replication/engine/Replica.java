@@ -129,10 +129,11 @@ public final class Replica {
   /**
    * Asks the peers for the present end of their logs. Any thread.
    *
+   * @param needsMajority whether a second host must answer too, at the cost of a session
    * @return the argument for {@link ReplicaStatus#isCaughtUpSince}
    */
-  public long requestExchange() {
-    return loop.requestExchange();
+  public long requestExchange(boolean needsMajority) {
+    return loop.requestExchange(needsMajority);
   }
 
   /** A paused device has no streams. It keeps what it has received of a join. Any thread. */
@@ -330,7 +331,7 @@ public final class Replica {
           }
           if (engine.getState().getMembership().getRole(getId()) == null) {
             // DepartureDelay needs the peers' present records.
-            loop.requestExchange();
+            loop.requestExchange(/* needsMajority= */ false);
           }
           return appended;
         });

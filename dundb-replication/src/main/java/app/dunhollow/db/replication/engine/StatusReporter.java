@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Derives a replica's status from its durable state and its sessions. */
 final class StatusReporter {
   private final ReplicaState state;
+  private final ChannelTable channels;
   private final LastError lastError;
   private final SyncSessionTable sessions;
   private final Durability durability;
@@ -38,7 +39,6 @@ final class StatusReporter {
   private Supplier<FeatureLevelStatus> levelSource = () -> FeatureLevelStatus.INITIAL;
   private final CaughtUpCheck caughtUpCheck;
   private boolean caughtUp;
-  private long exchangeNumber;
   private int connectedPeerCount;
 
   /** The progress of the latest join, which stays fixed once the join has ended. */
@@ -57,13 +57,14 @@ final class StatusReporter {
       SnapshotScheduler snapshots) {
     this.snapshots = snapshots;
     this.state = state;
+    this.channels = channels;
     this.lastError = lastError;
     this.sessions = sessions;
     this.durability = durability;
     this.digests = digests;
     this.findJoinRefusal = findJoinRefusal;
     stalls = new StallDetector(state, loop, channels, sessions, dials, durability);
-    caughtUpCheck = new CaughtUpCheck(state, loop, sessions, dials);
+    caughtUpCheck = new CaughtUpCheck(state, loop, channels, sessions, dials);
   }
 
   void setLevelSource(Supplier<FeatureLevelStatus> source) {
@@ -99,7 +100,7 @@ final class StatusReporter {
         joiner == null ? connectedPeerCount : joiner.countConnectedDonors(),
         caughtUp,
         durability.getSyncTime(),
-        exchangeNumber,
+        channels.getCompletedExchangeNumber(),
         durability.countUnreplicatedCommits(),
         joiner == null && joinState != JoinState.REJECTED && durability.isReplicated(),
         durability.isKeyGrantOwed() ? 0 : durability.getReplicatedPosition(),
@@ -193,7 +194,7 @@ final class StatusReporter {
     }
     caughtUp = anyActive && allCaughtUp;
     if (caughtUp && !state.isHost()) {
-      exchangeNumber = Math.max(exchangeNumber, answeredNumber);
+      channels.completeExchange(answeredNumber);
       durability.recordSyncTime(syncedAtMillis);
     }
     if (caughtUp && lastError.get() != null && durability.getUnreplicatedEnd() == 0) {

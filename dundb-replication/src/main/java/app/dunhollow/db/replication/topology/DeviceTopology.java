@@ -7,6 +7,7 @@ import app.dunhollow.db.core.net.DialPriority;
 import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.replication.channel.Candidate;
+import app.dunhollow.db.replication.channel.ChannelTable;
 import app.dunhollow.db.replication.channel.EventLoop;
 import app.dunhollow.db.replication.feature.Feature;
 import app.dunhollow.db.replication.fetch.RecordRepair;
@@ -58,6 +59,7 @@ public final class DeviceTopology {
   private final NeighborRings rings;
   private final AbsentMemberSearch absentMembers;
   private final ReachableMembers reachableMembers;
+  private final MajorityRead majorityRead;
   private final long startMillis;
 
   private List<Endpoint> hosts = List.of();
@@ -72,6 +74,7 @@ public final class DeviceTopology {
   public DeviceTopology(
       ReplicaState state,
       EventLoop loop,
+      ChannelTable channels,
       SyncSessionTable sessions,
       DialTable dials,
       Durability durability,
@@ -94,6 +97,7 @@ public final class DeviceTopology {
     rings = new NeighborRings(state, loop);
     absentMembers = new AbsentMemberSearch(state, loop, sessions);
     reachableMembers = new ReachableMembers(loop, sessions);
+    majorityRead = new MajorityRead(loop, channels, dials);
     startMillis = loop.getNowMillis();
     settledMillis = startMillis;
     searchEndMillis = startMillis + SEARCH_MILLIS;
@@ -108,6 +112,7 @@ public final class DeviceTopology {
   /** Call it in every pass. */
   public void detectChanges() {
     loop.markTopologyChangedIf(!settled && idle != isIdle());
+    majorityRead.detectChanges(hosts, upstream);
     if (upstream != null && hosts.size() > 1) {
       PeerStream stream = upstream.getChannel().getStream();
       boolean awaiting =
@@ -133,6 +138,7 @@ public final class DeviceTopology {
     hosts = hostPolicy.orderHosts(state.getMembership().getHosts());
 
     selectUpstream();
+    majorityRead.detectChanges(hosts, upstream);
     List<SyncSession> suspected = selectResumableSessions();
     settled = isSettled();
     Set<MachineId> connected = sessions.findResponsivePeers();
@@ -164,6 +170,7 @@ public final class DeviceTopology {
         boolean required =
             session == upstream
                 || !session.isTrusted()
+                || majorityRead.isReadingFrom(session.getPeer())
                 || uninformedHosts.stream().anyMatch(host -> host.id().equals(session.getPeer()));
         updateRoute(session, required, candidateIds.contains(session.getPeer()));
       }
@@ -318,12 +325,13 @@ public final class DeviceTopology {
     if (upstream == null) {
       return hostPolicy.selectWithoutUpstream(hosts);
     }
-    List<Candidate> candidates =
+    List<Candidate> candidates = majorityRead.selectHosts(hosts, upstream, connected);
+    candidates.addAll(
         hostPolicy.selectBesideUpstream(
             hosts,
             upstream.getPeer(),
             upstream.getPeerRoute(),
-            repair.isPending() || upstream.findSnapshotError() != null);
+            repair.isPending() || upstream.findSnapshotError() != null));
     for (Endpoint host : hosts) {
       boolean started = connected.contains(host.id()) || dials.find(host.id()) != null;
       if ((!settled && connected.contains(host.id()))

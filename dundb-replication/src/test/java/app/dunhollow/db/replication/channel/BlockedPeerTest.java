@@ -20,7 +20,7 @@ class BlockedPeerTest {
 
     group.assertConvergence(10_000, List.of(group.founder, member));
     group.assertWithin(10_000, () -> group.founder.getStatus().replicated());
-    long exchange = member.replica.requestExchange();
+    long exchange = member.replica.requestExchange(/* needsMajority= */ true);
     group.assertWithin(10_000, () -> member.getStatus().isCaughtUpSince(exchange));
   }
 

@@ -21,7 +21,7 @@ class ExchangeTest {
     group.scheduler.advanceTime(800);
     peer.writeRows("row", 20, 10);
 
-    long exchange = requester.replica.requestExchange();
+    long exchange = requester.replica.requestExchange(/* needsMajority= */ true);
 
     group.assertWithin(1_810, () -> requester.getStatus().isCaughtUpSince(exchange));
     assertThat(requester.disk.getRows()).isEqualTo(peer.disk.getRows());
@@ -33,7 +33,7 @@ class ExchangeTest {
     TestMachine member = group.addMember();
     member.restartWith(member.disk.copy());
 
-    long exchange = member.replica.requestExchange();
+    long exchange = member.replica.requestExchange(/* needsMajority= */ true);
 
     group.assertWithin(10_000, () -> member.getStatus().caughtUp());
     assertThat(member.getStatus().isCaughtUpSince(exchange)).isTrue();

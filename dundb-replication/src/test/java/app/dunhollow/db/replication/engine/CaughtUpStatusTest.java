@@ -25,7 +25,7 @@ class CaughtUpStatusTest {
     member.start();
     group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().connectedPeerCount() == 2);
 
-    long exchange = member.replica.requestExchange();
+    long exchange = member.replica.requestExchange(/* needsMajority= */ true);
     group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().isCaughtUpSince(exchange));
 
     assertThat(member.disk.getRows().size()).isEqualTo(2);
@@ -39,7 +39,7 @@ class CaughtUpStatusTest {
     group.getLink(writer, group.founder).setDelayMillis(400);
 
     writer.writeRow("row");
-    long exchange = member.replica.requestExchange();
+    long exchange = member.replica.requestExchange(/* needsMajority= */ true);
     group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().isCaughtUpSince(exchange));
 
     assertThat(member.disk.getRows()).contains("row");
@@ -56,7 +56,7 @@ class CaughtUpStatusTest {
 
     // The session is stalled for a while before it ends.
     group.network.isolateMachine(writer.transport);
-    member.replica.requestExchange();
+    member.replica.requestExchange(/* needsMajority= */ true);
     group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().caughtUp());
 
     assertThat(member.getStatus().connectedPeerCount()).isEqualTo(1);
@@ -76,7 +76,7 @@ class CaughtUpStatusTest {
     group.getLink(writer, member).stallAfterBytes(0);
     group.getLink(writer, group.founder).stallAfterBytes(0);
     writer.writeRow("row");
-    long exchange = backlogReported ? 0 : member.replica.requestExchange();
+    long exchange = backlogReported ? 0 : member.replica.requestExchange(/* needsMajority= */ true);
     BooleanSupplier isCaughtUp = () -> member.getStatus().isCaughtUpSince(exchange);
 
     // After 2,000 ms, the session is stalled but not yet suspected.
@@ -98,7 +98,7 @@ class CaughtUpStatusTest {
     group.waitUntilQuiet();
 
     for (int index = 0; index < 10; index++) {
-      long exchange = group.founder.replica.requestExchange();
+      long exchange = group.founder.replica.requestExchange(/* needsMajority= */ true);
       group.assertWithin(500, () -> group.founder.getStatus().isCaughtUpSince(exchange));
       group.scheduler.advanceTime(1_000);
     }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed write reaches the remaining members, and a caught-up device lacks none. */
 class StatusClaimTest {
@@ -187,7 +186,6 @@ class StatusClaimTest {
   }
 
   @Test
-  @ExpectedToFail("A host learns of a cut only after it has missed the other hosts' pings")
   void caughtUpJoinerHasEveryReplicatedWrite() {
     assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ false);
   }
@@ -210,7 +208,8 @@ class StatusClaimTest {
     }
     group.founder.powerOff();
     TestMachine joiner = group.startJoin(invitation);
-    group.assertWithin(TIMEOUT_MILLIS, () -> joiner.getStatus().caughtUp());
+    long exchange = awaitDetection ? 0 : joiner.replica.requestExchange(/* needsMajority= */ true);
+    group.assertWithin(TIMEOUT_MILLIS, () -> joiner.getStatus().isCaughtUpSince(exchange));
 
     assertThat(joiner.disk.getRows()).contains("row");
   }
@@ -337,7 +336,7 @@ class StatusClaimTest {
     writer.writeRows("large", 1, 1_000_000);
     group.scheduler.advanceTime(1_000);
 
-    long exchange = member.replica.requestExchange();
+    long exchange = member.replica.requestExchange(/* needsMajority= */ true);
     group.assertWithin(TIMEOUT_MILLIS, () -> member.getStatus().isCaughtUpSince(exchange));
 
     assertThat(member.getStatus().connectedPeerCount()).as("connected peer count").isEqualTo(2);

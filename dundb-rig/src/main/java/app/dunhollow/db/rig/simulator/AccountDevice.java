@@ -191,7 +191,7 @@ final class AccountDevice implements AccountGroups {
 
   @Override
   public Supplier<GroupStatus> requestExchange(GroupId groupId) {
-    return getEngine(groupId).requestExchange();
+    return getEngine(groupId).requestExchange(/* needsMajority= */ false);
   }
 
   @Override
