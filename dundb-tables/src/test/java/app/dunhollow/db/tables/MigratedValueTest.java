@@ -284,22 +284,15 @@ class MigratedValueTest extends TwoDeviceFixture {
         .contains("done=0", "trashed=2");
   }
 
-  @Test
-  void commitWithAnEditOfAnotherColumnListsNoConvertedEdit() {
-    assertEditOfAnotherColumnListsNothing(false);
-  }
-
-  @Test
-  @ExpectedToFail("A snapshot does not distinguish a migration's UPDATE from an earlier edit")
-  void snapshotWithAnEditOfAnotherColumnListsNoConvertedEdit() {
-    assertEditOfAnotherColumnListsNothing(true);
-  }
-
-  private void assertEditOfAnotherColumnListsNothing(boolean usesSnapshot) {
+  @ParameterizedTest
+  @CsvSource({"false, false, 1000", "true, false, 1000", "true, true, 1000", "true, false, 0"})
+  void editOfAnotherColumnListsNoConvertedEdit(
+      boolean usesSnapshot, boolean restarts, long delayMillis) {
     executeSynced(CHORES_WITH_FLAGS);
     first.execute("UPDATE t SET trashed = 5");
     second.execute("UPDATE t SET done = 1 WHERE id = 2");
-    clock.wallMillis += 1000;
+    clock.wallMillis += delayMillis;
+    first = restarts ? first.reopen() : first;
     convertOnBoth(false);
     if (usesSnapshot) {
       assertThat(TestSnapshot.build(first, 100).installInto(second)).isTrue();

@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.capture;
 
+import app.dunhollow.db.tables.row.VersionBoundary;
 import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.ColumnConversion;
@@ -24,6 +25,7 @@ final class PendingConversions {
   private static final int MAX_UNRESOLVED_CHARACTERS = 1024 * 1024;
 
   private final TableStore store;
+  private final VersionBoundary start;
 
   /** Most transactions migrate nothing, so their statements are never searched for names. */
   private final Set<String> unresolvedSql = new HashSet<>();
@@ -33,7 +35,8 @@ final class PendingConversions {
   /** The stored ids of the columns that a statement has named, by table id. */
   private final Map<ByteString, Set<String>> namedIds = new HashMap<>();
 
-  PendingConversions(TableStore store) {
+  PendingConversions(TableStore store, VersionBoundary start) {
+    this.start = start;
     this.store = store;
   }
 
@@ -95,7 +98,7 @@ final class PendingConversions {
       if (namedIds.getOrDefault(table.getId(), Set.of()).contains(storedId)) {
         conversions.add(
             new ColumnConversion(
-                table.getId(), storedId, column.name(), new HashMap<>(), new HashMap<>()));
+                table.getId(), storedId, column.name(), start, new HashMap<>(), new HashMap<>()));
       }
     }
     if (!conversions.isEmpty()) {

@@ -64,7 +64,7 @@ final class PendingSchema {
     this.savePendingRows = savePendingRows;
     violations = new MergedViolations(store);
     rebuilds = new PendingRebuilds(store, copies);
-    conversions = new PendingConversions(store);
+    conversions = new PendingConversions(store, versions.getBoundary());
   }
 
   List<SchemaChange> getChanges() {

@@ -6,6 +6,7 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.tables.merge.CounterSessions;
 import app.dunhollow.db.tables.row.MigrationStage;
 import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.row.VersionBoundary;
 import java.util.function.UnaryOperator;
 
 /**
@@ -63,6 +64,11 @@ public final class VersionSource {
 
   MachineId getAuthor() {
     return self;
+  }
+
+  /** Returns the point between the versions so far and all later ones. */
+  VersionBoundary getBoundary() {
+    return new VersionBoundary(salt, highestTimestamp);
   }
 
   /** Returns a function that gives a version directly after its argument, with a new salt. */

@@ -88,10 +88,7 @@ final class UnconvertedValues {
                     && run.storedId().equals(dropped.id())
                     && !run.hasReadVersion(cell.version())
                     && listChangedCells(table, before, after, listedIds).stream()
-                        .filter(
-                            result ->
-                                result.version().author().equals(version.author())
-                                    && !result.version().isAfter(version))
+                        .filter(result -> run.hasWritten(version, result))
                         .anyMatch(result -> !convertsOtherUpdate(table, after, result, cell))) {
                   values.put(dropped.id(), cell.value());
                 }

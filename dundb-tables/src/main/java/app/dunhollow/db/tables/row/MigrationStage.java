@@ -39,6 +39,10 @@ public final class MigrationStage {
     return ((long) stage << SALT_SHIFT) | salt;
   }
 
+  static long removeFromSalt(long salt) {
+    return salt & ((1L << SALT_SHIFT) - 1);
+  }
+
   /** Returns whether {@code stage} belongs to a migration's statement, and not to an app. */
   public static boolean isStep(int stage) {
     return stage != 0 && (stage & APP_STEP) != APP_STEP;

@@ -6,6 +6,7 @@ import app.dunhollow.db.tables.row.DropMarks;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
+import app.dunhollow.db.tables.row.VersionBoundary;
 import app.dunhollow.db.tables.sql.Names;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Says that a migration has computed values from a column, and then replaced or dropped it. Its
  * change is the DROP_COLUMN of a column that cannot exist, so no catalog depends on it.
  *
+ * @param start precedes the versions of the migration's transaction; null from an earlier release
  * @param timestamps by author, the latest of the column's values that the migration has read
  * @param sums by {@link #computeTotalId}, the sums of the first session totals that it has read
  */
@@ -30,6 +32,7 @@ public record ColumnConversion(
     ByteString tableId,
     String storedId,
     String columnName,
+    @Nullable VersionBoundary start,
     Map<String, BigInteger> timestamps,
     Map<Long, Sum> sums) {
   /** The {@code amount} of a session's first {@code count} increments. */
@@ -42,6 +45,8 @@ public record ColumnConversion(
 
   private static final Pattern COUNTER_ENTRY =
       Pattern.compile("([0-9a-f]{1,16})=([0-9a-f]{1,16}),([0-9a-f]{1,16})");
+
+  private static final Pattern START_ENTRY = Pattern.compile(">([0-9a-f]{1,16}),([0-9a-f]{1,16})");
 
   /** The sums stay in every catalog. */
   private static final int MAX_SUM_COUNT = 10_000;
@@ -56,8 +61,15 @@ public record ColumnConversion(
     }
     Map<String, BigInteger> timestamps = new HashMap<>();
     Map<Long, Sum> sums = new HashMap<>();
-
+    VersionBoundary start = null;
     for (String entry : ids.subList(2, ids.size())) {
+      Matcher boundary = START_ENTRY.matcher(entry);
+      if (boundary.matches()) {
+        start =
+            new VersionBoundary(
+                Long.parseUnsignedLong(boundary.group(1), 16),
+                Long.parseUnsignedLong(boundary.group(2), 16));
+      }
       Matcher counter = COUNTER_ENTRY.matcher(entry);
       if (counter.matches()) {
         long id = Long.parseUnsignedLong(counter.group(1), 16);
@@ -70,11 +82,14 @@ public record ColumnConversion(
       }
     }
     String columnName = ((Definition.Table) change.definition()).columns().get(0).name();
-    return new ColumnConversion(change.tableId(), ids.get(1), columnName, timestamps, sums);
+    return new ColumnConversion(change.tableId(), ids.get(1), columnName, start, timestamps, sums);
   }
 
   public SchemaChange toChange(Version version, int revision) {
     List<String> ids = new ArrayList<>(List.of(MARKER, storedId));
+    if (start != null) {
+      ids.add(String.format(">%x,%x", start.salt(), start.timestamp()));
+    }
     new TreeMap<>(timestamps).forEach((author, timestamp) -> ids.add(author + ":" + timestamp));
     new TreeMap<>(sums)
         .forEach((id, sum) -> ids.add(String.format("%x=%x,%x", id, sum.count(), sum.amount())));
@@ -145,6 +160,15 @@ public record ColumnConversion(
     return Hashes.computeHash("dundb/converted-total/1", key, total.toVersion().author().bytes())
         .asReadOnlyByteBuffer()
         .getLong();
+  }
+
+  /**
+   * Returns whether the migration whose change has {@code version} can have written {@code cell}.
+   */
+  public boolean hasWritten(Version version, Cell cell) {
+    return cell.version().author().equals(version.author())
+        && !cell.version().isAfter(version)
+        && (start == null || start.precedes(cell.version(), version));
   }
 
   public boolean hasReadVersion(Version version) {
