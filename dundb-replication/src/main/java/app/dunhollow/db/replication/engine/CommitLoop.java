@@ -155,7 +155,7 @@ final class CommitLoop {
   private void flush(boolean asynchronous) {
     SyncEngine currentEngine = loadEngine();
     try {
-      currentEngine.channels.setExchangeRequest(exchange.get());
+      currentEngine.channels.setExchangeRequest(requireNonNull(exchange.get()));
       currentEngine.channels.setPaused(paused.get());
       currentEngine.prepareCommit();
       ReplicaState state = currentEngine.getState();
