@@ -37,10 +37,13 @@ import app.dunhollow.db.tables.snapshot.SnapshotVerifier;
 import app.dunhollow.db.tables.sql.DecimalPlaceholders;
 import app.dunhollow.db.tables.sql.ParsedStatement;
 import app.dunhollow.db.tables.sql.StatementCache;
+import app.dunhollow.db.tables.staging.MergeStaging;
+import app.dunhollow.db.tables.staging.TableFile;
 import app.dunhollow.db.tables.storage.Checkpointer;
 import app.dunhollow.db.tables.storage.DamageListener;
 import app.dunhollow.db.tables.storage.DataEraser;
 import app.dunhollow.db.tables.storage.DatabaseFormat;
+import app.dunhollow.db.tables.storage.FileReplacement;
 import app.dunhollow.db.tables.storage.KeyValueTable;
 import app.dunhollow.db.tables.storage.RowCursor;
 import app.dunhollow.db.tables.storage.SchemaRecovery;
@@ -53,10 +56,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
@@ -89,6 +90,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
   private final KeyValueTable keyValues;
   private final DataEraser eraser;
   private final Checkpointer checkpointer;
+  private final MergeStaging staging;
   private volatile Catalog committedCatalog;
   private @Nullable Catalog catalogWithSavedRoots;
   private final SnapshotInstallation installation = new SnapshotInstallation();
@@ -125,6 +127,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     this.listener = listener;
     Consumer<SqlConnection> addFunctions =
         target -> PositionFunction.register(target, self, environment.random());
+    FileReplacement.recoverFile(file);
     connection = new SqlConnection(file, false, environment, damageListener);
     try {
       addFunctions.accept(connection);
@@ -149,6 +152,9 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     committedCatalog = store.getCatalog();
     committedGroupName = store.readGroupName();
     checkpointer = new Checkpointer(connection, file, environment);
+    TableFile live = new TableFile(store, keyValues, merger);
+    staging =
+        new MergeStaging(file, environment, live, readers, checkpointer, () -> uncommitted = true);
     eraser = new DataEraser(store);
     eraser.eraseClearedData();
   }
@@ -296,6 +302,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     return new TableHistoryEraser(this);
   }
 
+  public MergeStaging getStaging() {
+    return staging;
+  }
+
   public DataEraser getEraser() {
     return eraser;
   }
@@ -370,7 +380,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
 
   @Override
   public SnapshotCheck beginSnapshotCheck(ByteString headerChunk, BigInteger commitCount) {
-    return installation.beginCheck(store, headerChunk, commitCount);
+    return installation.beginCheck(store, headerChunk, commitCount, staging);
   }
 
   @Override
@@ -486,10 +496,10 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     }
     if (merger.hasLargeWrite()) {
       checkpointer.commitWithoutCheckpoint();
-
     } else {
       connection.commit();
     }
+    staging.handleCommit(changes.keySet());
     committedGroupName = groupName;
     rowCommitCount.addAndGet(uncommitted ? 1 : 0);
     uncommitted = false;
@@ -500,7 +510,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     TableChanges tableChanges = merger.takeChanges(committedCatalog);
     if (hasClearedTables) {
       hasClearedTables = false;
-      tableChanges = createFullChange(tableChanges.tableNames());
+      tableChanges = TableChanges.forAllRows(store.getCatalog(), tableChanges.tableNames());
     }
     committedCatalog = store.getCatalog();
     if (installation.handleCommit()) {
@@ -517,6 +527,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     versions.endSession();
     installation.handleRollback();
     try {
+      staging.handleRollback();
       connection.rollback();
       store.reload();
       keyValues.reloadRecords();
@@ -552,14 +563,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     rowCommitCount.incrementAndGet();
     connection.discardTemporarySchema();
     rollback();
-    listener.accept(createFullChange(Set.of()));
-  }
-
-  /** Returns a change of any row in the present tables and in {@code otherNames}. */
-  private TableChanges createFullChange(Set<String> otherNames) {
-    Set<String> tableNames = new TreeSet<>(otherNames);
-    store.getCatalog().getVisibleTables().forEach(table -> tableNames.add(table.getName()));
-    return new TableChanges(tableNames, Map.of(), store.getCatalog(), true, true);
+    listener.accept(TableChanges.forAllRows(store.getCatalog(), Set.of()));
   }
 
   public TableStore getTableStore() {
@@ -580,6 +584,7 @@ public final class GroupDatabase implements GroupStore, ReplicatedState, AutoClo
     checkpointer.cancelCheckpoint();
     readers.close();
     connection.close();
+    staging.close();
   }
 
   /** Calls {@code action} with one committed state. Thread-safe. */

@@ -81,6 +81,11 @@ public final class TestDevice implements AutoCloseable {
     for (String name : List.of(id + ".db", id + ".db-wal")) {
       Files.copy(file.resolveSibling(name), directory.resolve(name));
     }
+    return openImage(directory, environment);
+  }
+
+  /** Opens the files in {@code directory}, which are a copy of this device's. */
+  TestDevice openImage(Path directory, Environment environment) {
     return new TestDevice(directory, environment, identity);
   }
 

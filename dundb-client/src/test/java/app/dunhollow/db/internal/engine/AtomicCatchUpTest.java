@@ -1,6 +1,7 @@
 package app.dunhollow.db.internal.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import app.dunhollow.db.tables.merge.TableConflict;
 import java.util.Map;
@@ -32,6 +33,7 @@ class AtomicCatchUpTest extends VirtualGroupFixture {
 
   @Test
   void queryShowsNoPartOfASlowMerge() {
+    writer.database.getStaging().setMinStagedBytes(Long.MAX_VALUE);
     writer.afterSnapshotStart = () -> clockStepMillis = SLOW_STEP_MILLIS;
 
     assertThat(scheduler.runUntil(() -> countMergedFiles() > 0, 60_000)).isTrue();
@@ -89,6 +91,72 @@ class AtomicCatchUpTest extends VirtualGroupFixture {
     holder.start();
     scheduler.advanceTime(120_000);
     assertEqualFiles();
+  }
+
+  @Test
+  void localWritesRunBetweenTheChunksOfALargeMergeAndSeeNoneOfIt() {
+    runUntilStaging();
+    int writeCount = 0;
+    for (; countMergedFiles() == 0; writeCount++) {
+      executeAtOnce("UPDATE items SET amount = (SELECT count(*) FROM files)");
+      executeAtOnce("UPDATE files SET content = 'edit " + writeCount + "' WHERE id = 'deleted'");
+      runTasks(3);
+    }
+
+    assertThat(writeCount).isGreaterThan(FILE_COUNT / 2);
+    assertThat(countMergedFiles()).isEqualTo(FILE_COUNT);
+    scheduler.advanceTime(120_000);
+    assertEqualFiles();
+    assertThat(holder.queryColumn(SELECT_ITEMS)).containsExactly("rent=2");
+    assertThat(writer.database.listConflicts())
+        .extracting(TableConflict::lostValues)
+        .containsExactly(Map.of("content", "edit " + (writeCount - 1)));
+  }
+
+  @Test
+  void largeMergeStartsOverAfterALocalSchemaChange() {
+    runUntilStaging();
+
+    executeAtOnce("CREATE LOCAL TABLE drafts (body TEXT)");
+    executeAtOnce("INSERT INTO drafts VALUES ('kept')");
+    scheduler.advanceTime(120_000);
+
+    assertEqualFiles();
+    assertThat(writer.queryColumn("SELECT body FROM drafts")).containsExactly("kept");
+  }
+
+  @Test
+  void restartDuringALargeMergeKeepsTheWritesAndShowsNoneOfTheSnapshot() {
+    runUntilStaging();
+    executeAtOnce("UPDATE items SET amount = 'acknowledged'");
+
+    holder.stop();
+    writer.stop();
+    writer.start();
+
+    assertThat(countMergedFiles()).isZero();
+    assertThat(directory).isDirectoryNotContaining("glob:**-merge*");
+    holder.start();
+    scheduler.advanceTime(120_000);
+    assertEqualFiles();
+    assertThat(holder.queryColumn(SELECT_ITEMS)).containsExactly("rent=acknowledged");
+  }
+
+  /** Returns once the copy has some chunks. From then on, a merge in one task fails the test. */
+  private void runUntilStaging() {
+    writer.afterSnapshotStart = () -> fail("The snapshot is merged in one task");
+    assertThat(scheduler.runUntil(writer.database.getStaging()::isMerging, 60_000)).isTrue();
+    runTasks(20);
+  }
+
+  private void runTasks(int taskCount) {
+    AtomicInteger remainingCount = new AtomicInteger(taskCount);
+    assertThat(scheduler.runUntil(() -> remainingCount.getAndDecrement() == 0, 60_000)).isTrue();
+  }
+
+  private void executeAtOnce(String sql) {
+    assertThat(writer.engine.runTransaction(null, transaction -> transaction.execute(sql)))
+        .isCompleted();
   }
 
   /** Returns after the comparison of the first chunks, which hold the rows that the writer has. */

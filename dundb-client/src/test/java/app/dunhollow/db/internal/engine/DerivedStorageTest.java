@@ -2,12 +2,10 @@ package app.dunhollow.db.internal.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change keeps search indexes valid, and rewrites only the stored data that it affects. */
 class DerivedStorageTest extends VirtualGroupFixture {
@@ -59,37 +57,6 @@ class DerivedStorageTest extends VirtualGroupFixture {
 
     assertThat(writer.queryColumn("SELECT body FROM files")).isEmpty();
     assertThat(queryStorage(rootPageSql)).isEqualTo(rootPage);
-  }
-
-  @Test
-  @ExpectedToFail("One executor task merges all rows of a snapshot that differ")
-  void localWriteDoesNotWaitForAWholeSnapshot() {
-    writer.stop();
-    for (int index = 0; index < 4; index++) {
-      founder.execute("INSERT INTO files VALUES ('" + index + "', randomblob(900000))");
-    }
-    joinGroup();
-    founder.stop();
-    writer.start();
-    List<Object> mergedIds = new ArrayList<>();
-    writer.afterSnapshotStart =
-        () -> {
-          clockStepMillis = 300;
-          var unused =
-              writer.engine.runBatch(
-                  null,
-                  List.of(),
-                  transaction -> {
-                    clockStepMillis = 0;
-                    mergedIds.addAll(transaction.execute("SELECT id FROM files").rows());
-                    transaction.execute("INSERT INTO items (id) VALUES ('local')");
-                  });
-        };
-
-    scheduler.advanceTime(120_000);
-
-    assertThat(writer.queryColumn("SELECT id FROM items")).contains("local");
-    assertThat(mergedIds).as("rows that were merged before the write").hasSizeLessThan(4);
   }
 
   private void buildSearchIndex() {

@@ -324,7 +324,6 @@ public final class SnapshotScheduler {
         .verifyInSlices(
             snapshot,
             key,
-            /* preparesMerge= */ false,
             loop,
             () -> {
               boolean valid = false;

@@ -19,15 +19,6 @@ final class SmallerSnapshot {
   /** A smaller gain does not repay the round trips, and the peer's comparison of its rows. */
   private static final long MIN_SAVED_BYTES = 256 * 1024;
 
-  /**
-   * Local writes wait for the merge of a snapshot's differing rows, but only for one commit of a
-   * backlog. Up to this size that wait is about 250 ms at most; see journal/snapshot-atomicity.md.
-   */
-  private static final long SMALL_SNAPSHOT_BYTES = 1024 * 1024;
-
-  /** Commits that mostly insert rows take two to three times the bytes of those rows' chunks. */
-  private static final int LARGE_SNAPSHOT_FACTOR = 4;
-
   private final ReplicaState state;
   private final Channel channel;
   private final DeletedValueFilter deletedValues;
@@ -40,10 +31,7 @@ final class SmallerSnapshot {
     this.deletedValues = deletedValues;
   }
 
-  /**
-   * Returns the current snapshot if it is smaller than its part of the backlog, and a large one
-   * only if it is several times smaller; each at most once.
-   */
+  /** Returns the current snapshot if it is smaller than its part of the backlog, at most once. */
   @Nullable StoredSnapshot findSnapshot(LongSupplier estimateBacklogBytes) {
     ByteString quotaId = state.getCheckpoints().getQuotaSnapshotId();
     if (!quotaId.isEmpty()
@@ -61,8 +49,7 @@ final class SmallerSnapshot {
     Manifest manifest = snapshot.getManifest();
     Membership membership = state.getMembership();
     long tailBytes = state.getLog().getCommitBytes() - snapshot.getState().getCoveredCommitBytes();
-    int factor = manifest.getByteCount() > SMALL_SNAPSHOT_BYTES ? LARGE_SNAPSHOT_FACTOR : 1;
-    long minBacklogBytes = factor * manifest.getByteCount() + tailBytes + MIN_SAVED_BYTES;
+    long minBacklogBytes = manifest.getByteCount() + tailBytes + MIN_SAVED_BYTES;
     return manifest.isReusable()
             && state.getLog().getCommitBytes() > minBacklogBytes
             && channel.hasFeature(Feature.READS_LEVEL_2)

@@ -138,11 +138,10 @@ public final class SnapshotReceiver {
       append.run();
     } else {
       requireNonNull(state.getApplier())
-          .getSnapshotApplier()
-          .verifyInSlices(
+          .prepareMerge(
               snapshot,
               key,
-              /* preparesMerge= */ true,
+              state::getKeyRing,
               channel.getLoop(),
               () -> channel.runIfOpen(snapshot.getObjects().isDeleted() ? channel::close : append));
     }

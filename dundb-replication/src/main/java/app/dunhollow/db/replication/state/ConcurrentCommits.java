@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** Tells the merge of one snapshot which commits of this device's log it lacks. */
@@ -48,14 +50,22 @@ final class ConcurrentCommits {
     this.onFailure = onFailure;
   }
 
-  void addCommits(Manifest snapshot, SnapshotInstaller installer, KeyRing keyRing) {
+  /** Returns an action that adds, at each call, the commits that the log has gained since. */
+  Consumer<SnapshotInstaller> trackCommits(Manifest snapshot, Supplier<KeyRing> getKeyRing) {
+    AtomicLong addedEnd = new AtomicLong();
+    return installer ->
+        addCommits(snapshot, installer, getKeyRing.get(), addedEnd.getAndSet(log.getEnd()));
+  }
+
+  private void addCommits(
+      Manifest snapshot, SnapshotInstaller installer, KeyRing keyRing, long addedEnd) {
     installer.setOwnCommits(readOwnCommits(keyRing));
     List<MachineId> ownKeys = new ArrayList<>();
     machine.listIdentities().forEach(identity -> ownKeys.add(identity.getId()));
     SnapshotCoverage coverage =
         new SnapshotCoverage(log.getAncestry(), snapshot.getFrontier(), ownKeys);
     try {
-      long start = coverage.findPrefixEnd(log.getEnd());
+      long start = Math.max(addedEnd, coverage.findPrefixEnd(log.getEnd()));
       for (long position = start + 1;
           position <= log.getEnd();
           position = log.getItemEnd(position) + 1) {

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -171,6 +172,21 @@ public final class LogApplier {
 
   public SnapshotApplier getSnapshotApplier() {
     return snapshotApplier;
+  }
+
+  /** Verifies {@code snapshot} in slices, and prepares a short merge of it in {@code onEnd}. */
+  public void prepareMerge(
+      StoredSnapshot snapshot,
+      SymmetricKey key,
+      Supplier<KeyRing> getKeyRing,
+      Executor executor,
+      Runnable onEnd) {
+    snapshotApplier.verifyInSlices(
+        snapshot,
+        key,
+        () -> concurrentCommits.trackCommits(snapshot.getManifest(), getKeyRing),
+        executor,
+        onEnd);
   }
 
   /**
@@ -369,9 +385,7 @@ public final class LogApplier {
     }
     markApplied(position);
     snapshotApplier.mergeSnapshot(
-        snapshot,
-        key,
-        installer -> concurrentCommits.addCommits(snapshot.getManifest(), installer, keyRing));
+        snapshot, key, concurrentCommits.trackCommits(snapshot.getManifest(), () -> keyRing));
     drops.readRecords(getMembership.get(), keyRing);
   }
 

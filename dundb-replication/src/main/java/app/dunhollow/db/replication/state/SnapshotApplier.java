@@ -3,10 +3,8 @@ package app.dunhollow.db.replication.state;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.SymmetricKey;
-import app.dunhollow.db.core.runtime.Cancellable;
 import app.dunhollow.db.core.runtime.Scheduler;
 import app.dunhollow.db.core.state.ReplicatedState;
-import app.dunhollow.db.core.state.SnapshotCheck;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.snapshot.ChunkPipeline;
@@ -14,15 +12,14 @@ import app.dunhollow.db.replication.snapshot.SnapshotCipher;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
 import app.dunhollow.db.replication.store.CorruptRecordException;
-import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * #mergeSnapshot}. An invalid snapshot leaves no row.
  *
  * <p>A merge into tables with rows is part of one store commit, so no query, local write or restart
- * sees a part of it. To keep it short, {@link #verifyInSlices} first finds the rows that differ.
+ * sees a part of it. To keep it short, a {@link SnapshotVerification} first finds the rows that
+ * differ, and merges them into a copy of the tables if they are many.
  *
  * <p>A merge into empty tables can be undone. There it is the verification, and starts early, so
  * that it overlaps the download.
@@ -46,9 +44,12 @@ public final class SnapshotApplier {
   private @Nullable StoredSnapshot verifiedSnapshot;
 
   /** The verification whose listeners are running. */
-  private @Nullable Verification endedVerification;
+  private @Nullable SnapshotVerification endedVerification;
 
   private final Map<StoredSnapshot, List<Runnable>> verificationListeners = new HashMap<>(0);
+
+  private final SnapshotVerification.StagingQueue stagingQueue =
+      new SnapshotVerification.StagingQueue();
 
   SnapshotApplier(SnapshotStore snapshots, ReplicatedState tables, Scheduler scheduler) {
     this.snapshots = snapshots;
@@ -113,21 +114,47 @@ public final class SnapshotApplier {
   /**
    * Verifies the completely stored {@code snapshot}, one chunk per task, and then runs {@code
    * onEnd}. If it is valid, {@link #verifySnapshot} needs no time in {@code onEnd}.
-   *
-   * @param preparesMerge whether to compare its rows with the tables, so that a merge in {@code
-   *     onEnd} handles only those that differ
    */
   public void verifyInSlices(
+      StoredSnapshot snapshot, SymmetricKey key, Executor executor, Runnable onEnd) {
+    verifyInSlices(snapshot, key, null, executor, onEnd);
+  }
+
+  /**
+   * With {@code trackCommits}, also prepares a short merge in {@code onEnd}. Each of its results
+   * names the concurrent commits to one installer, and at each call only the new ones.
+   */
+  void verifyInSlices(
       StoredSnapshot snapshot,
       SymmetricKey key,
-      boolean preparesMerge,
+      @Nullable Supplier<Consumer<SnapshotInstaller>> trackCommits,
       Executor executor,
       Runnable onEnd) {
     List<Runnable> listeners =
         verificationListeners.computeIfAbsent(snapshot, unused -> new ArrayList<>());
     listeners.add(onEnd);
     if (listeners.size() == 1) {
-      new Verification(snapshot, key, preparesMerge, executor).run();
+      // The scheduler ends the executor's turn, so a waiting local write runs before the next step.
+      new SnapshotVerification(
+              snapshot,
+              key,
+              header -> tables.beginSnapshotCheck(header, countCommits(snapshot)),
+              trackCommits,
+              stagingQueue,
+              step -> scheduler.execute(() -> executor.execute(step)),
+              this::runListeners)
+          .run();
+    }
+  }
+
+  private void runListeners(SnapshotVerification verification) {
+    StoredSnapshot snapshot = verification.getSnapshot();
+    verifiedSnapshot = verification.isValid() ? snapshot : null;
+    endedVerification = verification.isValid() ? verification : null;
+    try {
+      requireNonNull(verificationListeners.remove(snapshot)).forEach(Runnable::run);
+    } finally {
+      endedVerification = null;
     }
   }
 
@@ -142,11 +169,18 @@ public final class SnapshotApplier {
     if (snapshot.getState().getPartlyInstalled()) {
       return;
     }
+    SnapshotVerification verification =
+        endedVerification != null && endedVerification.getSnapshot() == snapshot
+            ? endedVerification
+            : null;
+    if (verification != null && verification.tryFinishStagedMerge()) {
+      return;
+    }
     ChunkPipeline pipeline = createPipeline(snapshot, key);
     SnapshotInstaller installer = pipeline.getInstaller();
     addConcurrentCommits.accept(installer);
-    if (endedVerification != null && endedVerification.snapshot == snapshot) {
-      installer.useComparison(requireNonNull(endedVerification.check));
+    if (verification != null) {
+      installer.useComparison(verification.getCheck());
     }
     for (int index = 1; index < snapshot.getManifest().getChunkCount(); index++) {
       pipeline.installChunk(index);
@@ -194,64 +228,5 @@ public final class SnapshotApplier {
 
   private static BigInteger countCommits(StoredSnapshot snapshot) {
     return Frontiers.countCommits(snapshot.getManifest().getFrontier());
-  }
-
-  /** It outlives the session that offered the snapshot, so a new session does not start it over. */
-  private final class Verification implements Runnable {
-    private final StoredSnapshot snapshot;
-    private final SymmetricKey key;
-    private final boolean preparesMerge;
-    private final Executor executor;
-    private final Cancellable retention;
-    private @Nullable Iterator<ByteString> chunks;
-    private @Nullable SnapshotCheck check;
-
-    Verification(
-        StoredSnapshot snapshot, SymmetricKey key, boolean preparesMerge, Executor executor) {
-      this.snapshot = snapshot;
-      this.key = key;
-      this.executor = executor;
-      this.preparesMerge = preparesMerge;
-      retention = snapshot.getObjects().retain();
-    }
-
-    @Override
-    public void run() {
-      try {
-        if (!snapshot.getObjects().isDeleted() && !checkNextChunk()) {
-          // This ends the executor's turn, so a waiting local write runs before the next chunk.
-          scheduler.execute(() -> executor.execute(this));
-          return;
-        }
-      } catch (CorruptRecordException e) {
-        // The listeners read that chunk again, and start its repair.
-        verifiedSnapshot = null;
-      }
-      retention.cancel();
-      endedVerification = isVerified(snapshot) && check != null ? this : null;
-      try {
-        requireNonNull(verificationListeners.remove(snapshot)).forEach(Runnable::run);
-      } finally {
-        endedVerification = null;
-      }
-    }
-
-    /** Returns whether the verification has ended. */
-    private boolean checkNextChunk() {
-      if (chunks == null || check == null) {
-        chunks = snapshot.readPlaintext(key);
-        check = tables.beginSnapshotCheck(chunks.next(), countCommits(snapshot));
-      }
-      if (chunks.hasNext() && preparesMerge) {
-        check.compareChunk(chunks.next());
-      } else if (chunks.hasNext()) {
-        check.addChunk(chunks.next());
-      }
-      if (chunks.hasNext()) {
-        return false;
-      }
-      verifiedSnapshot = check.isValid() ? snapshot : null;
-      return true;
-    }
   }
 }

@@ -198,9 +198,8 @@ class ReusableSnapshotTest {
     assertThat(member.getStatus().caughtUp()).isTrue();
   }
 
-  /** The merge of a snapshot cannot pause for local writes, and a series of commits can. */
   @Test
-  void returningMemberGetsTheCommitsIfALargeSnapshotIsOnlySomewhatSmaller() {
+  void returningMemberOfALargeGroupGetsLittleMoreThanItsRows() {
     TestMachine member = createGroup(3).addMember();
     member.powerOff();
     group.founder.writeRows("draft", 2 * ROW_COUNT, ROW_BYTES);
@@ -208,13 +207,14 @@ class ReusableSnapshotTest {
     group.founder.writeRows("final", ROW_COUNT, ROW_BYTES);
     group.founder.createInvitation();
     group.waitUntilQuiet();
-    int initialCount = member.disk.installedSnapshotCount;
+    long initialBytes = countDownloadedBytes(member);
 
     member.start();
     group.waitUntilQuiet();
 
     assertThat(member.disk.getRows()).isEqualTo(group.founder.disk.getRows());
-    assertThat(member.disk.installedSnapshotCount).isEqualTo(initialCount);
+    assertThat(countDownloadedBytes(member) - initialBytes)
+        .isLessThan(3L * ROW_COUNT * ROW_BYTES / 2);
   }
 
   @Test

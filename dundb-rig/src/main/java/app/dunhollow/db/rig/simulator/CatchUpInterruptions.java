@@ -2,16 +2,18 @@ package app.dunhollow.db.rig.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import app.dunhollow.db.tables.staging.MergeStaging;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets a device write or crash between two slices of a snapshot's verification. The slices take no
- * virtual time, so no step of the workload falls between them by chance.
+ * Lets a device write or crash between two slices of a snapshot's verification or staged merge. The
+ * slices take no virtual time, so no step of the workload falls between them by chance.
  */
 final class CatchUpInterruptions {
   private static final int MAX_SKIPPED_TASK_COUNT = 12;
   private static final int CRASH_PERCENT = 30;
+  private static final int MAX_STAGING_INTERRUPTION_COUNT = 4;
 
   private final World world;
 
@@ -19,6 +21,7 @@ final class CatchUpInterruptions {
   private @Nullable RowWorkload rows;
 
   private @Nullable SimulatedDevice verifyingDevice;
+  private @Nullable MergeStaging staging;
 
   CatchUpInterruptions(World world) {
     this.world = world;
@@ -28,24 +31,40 @@ final class CatchUpInterruptions {
     rows = newRows;
   }
 
-  void recordVerificationStart(SimulatedDevice device) {
+  void recordVerificationStart(SimulatedDevice device, MergeStaging deviceStaging) {
     verifyingDevice = device;
+    staging = deviceStaging;
+    if (world.features.containsKey(Feature.STAGED_MERGES)) {
+      deviceStaging.setMinStagedBytes(1);
+    }
   }
 
   /** Runs the tasks of the next {@code durationMillis}. A heal's budget allows for no crash. */
   void advanceTime(long durationMillis, boolean mayCrash) {
     Choices choices = world.features.get(Feature.INTERRUPTED_CATCH_UP);
+    Choices stagingChoices = world.features.get(Feature.STAGED_MERGES);
     RowWorkload workload = rows;
     long endMillis = world.scheduler.getMonotonicMillis() + durationMillis;
     verifyingDevice = null;
     while (world.scheduler.runUntil(
-        () -> choices != null && workload != null && verifyingDevice != null,
+        () ->
+            (choices != null || stagingChoices != null)
+                && workload != null
+                && verifyingDevice != null,
         endMillis - world.scheduler.getMonotonicMillis())) {
-      interruptDevice(
-          requireNonNull(verifyingDevice),
-          requireNonNull(workload),
-          requireNonNull(choices),
-          mayCrash);
+      SimulatedDevice device = requireNonNull(verifyingDevice);
+      MergeStaging deviceStaging = requireNonNull(staging);
+      if (choices != null) {
+        interruptDevice(device, requireNonNull(workload), choices, mayCrash);
+      }
+      if (stagingChoices != null && world.scheduler.runUntil(deviceStaging::isMerging, 0)) {
+        for (int count = stagingChoices.drawInt(0, MAX_STAGING_INTERRUPTION_COUNT);
+            count > 0 && deviceStaging.isMerging();
+            count--) {
+          world.trace.countState(RareState.INTERRUPTED_STAGED_MERGE);
+          interruptDevice(device, requireNonNull(workload), stagingChoices, mayCrash);
+        }
+      }
       verifyingDevice = null;
     }
   }

@@ -98,8 +98,8 @@ final class DeviceRelease {
           method.getName().equals("openSnapshot") && tables instanceof GroupDatabase database
               ? database.openSnapshot(selectChunkValueBytes())
               : method.invoke(tables, arguments);
-      if (result instanceof SnapshotCheck) {
-        device.world.interruptions.recordVerificationStart(device);
+      if (result instanceof SnapshotCheck && tables instanceof GroupDatabase database) {
+        device.world.interruptions.recordVerificationStart(device, database.getStaging());
       }
       return result instanceof SnapshotSource source ? wrapSnapshot(source) : result;
     } catch (InvocationTargetException e) {

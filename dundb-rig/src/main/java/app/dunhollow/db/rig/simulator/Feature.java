@@ -84,6 +84,10 @@ public enum Feature {
   TINY_CHUNKS(75),
   /** A device writes or crashes while it verifies a snapshot in slices. */
   INTERRUPTED_CATCH_UP(50),
+  /**
+   * Even a small snapshot is merged into a copy of the file, while its device writes or crashes.
+   */
+  STAGED_MERGES(50),
   /** A host delays the work of devices, and refuses most handshakes, for some seconds. */
   OVERLOADED_HOSTS(25),
 

@@ -473,6 +473,7 @@ public final class LocalTransaction {
 
   private void addRow(RowUpdate row) {
     changedRows.addRow(row.tableId(), row.key());
+    connection.getWriteTracker().addRow(row.tableId(), row.key());
     if (!CatalogTable.isLocalId(row.tableId())) {
       encoder.addRow(equalWrites.replaceWrites(row));
     }

@@ -18,10 +18,12 @@ import app.dunhollow.db.tables.schema.Column;
 import app.dunhollow.db.tables.schema.ColumnHistory;
 import app.dunhollow.db.tables.schema.Relation;
 import app.dunhollow.db.tables.schema.UniqueKey;
+import app.dunhollow.db.tables.sql.Names;
 import app.dunhollow.db.tables.storage.SqlConnection;
 import app.dunhollow.db.tables.storage.TableRows;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -125,11 +127,34 @@ public final class ConflictLog {
 
   public void dismissConflict(long id) {
     changed = true;
+    connection.getWriteTracker().addDismissedConflict(id);
     connection.execute("DELETE FROM _dundb_conflicts WHERE id = ?", id);
+  }
+
+  /** Removes the conflicts after {@code afterId} that concern {@code keys} of a table. */
+  void deleteConflicts(long afterId, ByteString tableId, Collection<ByteString> keys) {
+    List<Object> parameters = new ArrayList<>(List.of(afterId));
+    parameters.addAll(keys);
+    String sql =
+        "SELECT id, lost_values FROM _dundb_conflicts WHERE id > ? AND key IN ("
+            + Names.joinSql(keys, ", ", key -> "?")
+            + ")";
+    for (List<Object> row : connection.queryRows(sql, parameters.toArray())) {
+      BinaryReader reader = new BinaryReader((ByteString) row.get(1));
+      reader.readValues();
+      if (reader.hasRemaining() && reader.copyBytes().equals(tableId)) {
+        dismissConflict((Long) row.get(0));
+      }
+    }
+  }
+
+  void addChange(ConflictLog other) {
+    changed |= other.changed;
   }
 
   /** Removes the conflicts that were detected before {@code wallMillis}. */
   void eraseConflicts(long wallMillis) {
+    connection.getWriteTracker().stop();
     changed |=
         !connection
             .queryRows("DELETE FROM _dundb_conflicts WHERE detected_at < ? RETURNING 1", wallMillis)

@@ -82,6 +82,7 @@ public final class EqualWrites {
   }
 
   void writeVersions(ByteString tableId, ByteString key, Map<String, Set<Version>> versions) {
+    connection.getWriteTracker().addRow(tableId, key);
     ByteString encoded = encodeVersions(versions);
     if (encoded.isEmpty()) {
       connection.execute(

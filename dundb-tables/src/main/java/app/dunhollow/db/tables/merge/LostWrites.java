@@ -31,6 +31,8 @@ public final class LostWrites {
   private static final long GROUP_MASK = -1L << (Long.SIZE - GROUP_BITS);
   static final int MAX_COUNT = MAX_EXACT_COUNT + (1 << GROUP_BITS);
 
+  static final List<String> HISTORY_TABLES = List.of("_dundb_row_losses", "_dundb_equal_writes");
+
   private final SqlConnection connection;
 
   public LostWrites(SqlConnection connection) {
@@ -100,7 +102,8 @@ public final class LostWrites {
 
   /** Deletes the lost values and equal writes of a row. */
   void deleteHistory(ByteString tableId, ByteString key) {
-    for (String table : List.of("_dundb_row_losses", "_dundb_equal_writes")) {
+    connection.getWriteTracker().addRow(tableId, key);
+    for (String table : HISTORY_TABLES) {
       connection.execute("DELETE FROM " + table + " WHERE table_id = ? AND key = ?", tableId, key);
     }
   }
@@ -135,6 +138,7 @@ public final class LostWrites {
 
   private void writeRowLosses(
       ByteString tableId, ByteString key, Map<Long, RowHistory.Loss> losses) {
+    connection.getWriteTracker().addRow(tableId, key);
     BinaryWriter writer = new BinaryWriter();
     new RowHistory(Map.of(), losses).writeTo(writer);
     connection.execute(
@@ -154,6 +158,7 @@ public final class LostWrites {
     if (timestamps.isEmpty()) {
       return;
     }
+    connection.getWriteTracker().stop();
     long count = (Long) requireNonNull(connection.queryValue("SELECT count(*) FROM _dundb_losses"));
     for (Map.Entry<Long, Long> loss : timestamps.entrySet()) {
       long id = loss.getKey();

@@ -8,6 +8,7 @@ import app.dunhollow.db.tables.row.MalformedDataException;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
+import app.dunhollow.db.tables.schema.CatalogTable;
 import app.dunhollow.db.tables.schema.NamedMigrations;
 import app.dunhollow.db.tables.schema.SchemaChange;
 import app.dunhollow.db.tables.storage.TableRows;
@@ -38,6 +39,7 @@ public final class Merger {
   private final TableStore store;
   private final OwnAuthors isOwnAuthor;
   private final CounterSessions sessions;
+  private final Clock clock;
   private final ConflictLog conflicts;
 
   private final LostWrites lostWrites;
@@ -51,6 +53,7 @@ public final class Merger {
 
   public Merger(TableStore store, OwnAuthors isOwnAuthor, CounterSessions sessions, Clock clock) {
     this.sessions = sessions;
+    this.clock = clock;
     this.store = store;
     this.isOwnAuthor = isOwnAuthor;
     this.lostWrites = new LostWrites(store.getConnection());
@@ -59,6 +62,35 @@ public final class Merger {
     this.unconverted = new UnconvertedValues(store, isOwnAuthor, conflicts);
     migrationBacklog = new MigrationBacklog(store);
     erasedKeys = new ErasedKeyMerge(store, this::createBatchMerge);
+  }
+
+  /** Returns a merger of this device for the file of {@code copy}. */
+  public Merger createForCopy(TableStore copy) {
+    return new Merger(copy, isOwnAuthor.createForCopy(copy.getConnection()), sessions, clock);
+  }
+
+  /** Takes over what {@code copyMerger} has changed, once its file has become this one's. */
+  public void addChanges(Merger copyMerger) {
+    changedRows.addAll(copyMerger.changedRows);
+    conflicts.addChange(copyMerger.conflicts);
+    hasMergedGroupName |= copyMerger.hasMergedGroupName;
+    if (copyMerger.migrationBacklog.getAdditionCount() > 0) {
+      migrationBacklog.reportAddition();
+    }
+  }
+
+  /**
+   * Does for a {@code row} of {@code formerTable}, which was written after the latest {@link
+   * #mergeSchema}, what that call did for the rows at its time.
+   */
+  void applySchemaToRow(ByteString tableId, @Nullable CatalogTable formerTable, KeyedRow row) {
+    if (formerTable != null) {
+      unconverted.recordConflicts(formerTable, row);
+    }
+    MigrationBacklog.TableObserver observer = migrationBacklog.findObserver(tableId);
+    if (observer != null) {
+      observer.observeChange(row.key(), RowState.EMPTY, row.state(), row.state());
+    }
   }
 
   public MigrationBacklog getMigrationBacklog() {
@@ -237,6 +269,7 @@ public final class Merger {
    */
   public void mergeGroupName(String name) {
     hasMergedGroupName = true;
+    store.getConnection().getWriteTracker().stop();
     store
         .getConnection()
         .execute(

@@ -176,6 +176,10 @@ public final class MigrationBacklog {
 
   private void addProperty(String name, ByteString value) {
     store.writeProperty(name, value);
+    reportAddition();
+  }
+
+  void reportAddition() {
     additionCount++;
     listener.run();
   }

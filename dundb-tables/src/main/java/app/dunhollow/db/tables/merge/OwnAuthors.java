@@ -12,18 +12,35 @@ import java.util.function.Predicate;
 /** Recognizes the writes of this device, under its present key and its former ones. */
 public final class OwnAuthors implements Predicate<MachineId> {
   private final SqlConnection connection;
-  private final LossSealer sealer = new LossSealer();
+  private final LossSealer sealer;
   private MachineId self;
   private boolean recovering;
   private Predicate<MachineId> isOwnAuthor;
 
   public OwnAuthors(SqlConnection connection, MachineId self) {
+    this(connection, self, self::equals, new LossSealer());
+  }
+
+  private OwnAuthors(
+      SqlConnection connection,
+      MachineId self,
+      Predicate<MachineId> isOwnAuthor,
+      LossSealer sealer) {
     this.connection = connection;
     this.self = self;
-    isOwnAuthor = self::equals;
+    this.isOwnAuthor = isOwnAuthor;
+    this.sealer = sealer;
+  }
+
+  /** Returns the present keys, for a merge into the copy that {@code copyConnection} writes. */
+  OwnAuthors createForCopy(SqlConnection copyConnection) {
+    return new OwnAuthors(copyConnection, self, isOwnAuthor, sealer);
   }
 
   public void setKeys(MachineId newSelf, Predicate<MachineId> newIsOwnAuthor) {
+    if (!newSelf.equals(self)) {
+      connection.getWriteTracker().stop();
+    }
     self = newSelf;
     isOwnAuthor = newIsOwnAuthor;
   }

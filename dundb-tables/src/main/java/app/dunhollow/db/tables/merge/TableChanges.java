@@ -4,6 +4,7 @@ import app.dunhollow.db.tables.schema.Catalog;
 import com.google.protobuf.ByteString;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What one commit of the store made visible.
@@ -19,5 +20,12 @@ public record TableChanges(
     boolean conflictsChanged) {
   public boolean isEmpty() {
     return tableNames.isEmpty() && !schemaChanged && !conflictsChanged;
+  }
+
+  /** Returns a change of any row in the tables of {@code catalog} and in {@code otherNames}. */
+  public static TableChanges forAllRows(Catalog catalog, Set<String> otherNames) {
+    Set<String> tableNames = new TreeSet<>(otherNames);
+    catalog.getVisibleTables().forEach(table -> tableNames.add(table.getName()));
+    return new TableChanges(tableNames, Map.of(), catalog, true, true);
   }
 }

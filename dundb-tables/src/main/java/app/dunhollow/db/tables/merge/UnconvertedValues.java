@@ -2,6 +2,7 @@ package app.dunhollow.db.tables.merge;
 
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.Increments;
+import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -33,6 +34,9 @@ final class UnconvertedValues {
 
   private @Nullable Catalog parsedCatalog;
 
+  /** The conversions, by table, that the latest {@link #recordConflicts} has checked at once. */
+  private Map<ByteString, List<ColumnConversion>> checkedConversions = Map.of();
+
   UnconvertedValues(TableStore store, OwnAuthors isOwnAuthor, ConflictLog conflicts) {
     this.store = store;
     this.isOwnAuthor = isOwnAuthor;
@@ -63,7 +67,16 @@ final class UnconvertedValues {
     marked.values().removeIf(list -> list.stream().allMatch(ColumnConversion::hasAllSums));
     conversions.keySet().removeAll(marked.keySet());
     conversions.forEach(this::scanTable);
+    checkedConversions = conversions;
     return () -> marked.forEach(this::scanTable);
+  }
+
+  /** Repeats the latest {@link #recordConflicts} for a {@code row} of the former {@code table}. */
+  void recordConflicts(CatalogTable table, KeyedRow row) {
+    List<ColumnConversion> conversions = checkedConversions.get(table.getId());
+    if (conversions != null) {
+      checkRow(table, row.key(), table.getAliases().mergeValues(row.state()), conversions);
+    }
   }
 
   /**

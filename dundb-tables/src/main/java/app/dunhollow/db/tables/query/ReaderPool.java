@@ -13,7 +13,9 @@ import app.dunhollow.db.tables.storage.UserExecution;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -29,6 +31,10 @@ public final class ReaderPool implements AutoCloseable {
   private final DamageListener damageListener;
   private final Consumer<SqlConnection> addFunctions;
   private final Deque<SqlConnection> idleConnections = new ArrayDeque<>();
+
+  /** The idle and borrowed connections whose file has not been replaced since they were opened. */
+  private final Set<SqlConnection> reusableConnections = new HashSet<>();
+
   private int borrowedCount;
   private boolean closed;
 
@@ -111,8 +117,19 @@ public final class ReaderPool implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    retireConnections();
+  }
+
+  /** Makes each later query open the file anew. Open cursors keep their state. */
+  public synchronized void retireConnections() {
+    reusableConnections.clear();
     idleConnections.forEach(SqlConnection::close);
     idleConnections.clear();
+  }
+
+  /** Gives {@code connection} the functions that the readers have. Thread-safe. */
+  public void addFunctions(SqlConnection connection) {
+    addFunctions.accept(connection);
   }
 
   private synchronized SqlConnection borrowConnection() {
@@ -123,7 +140,8 @@ public final class ReaderPool implements AutoCloseable {
     SqlConnection connection = idleConnections.poll();
     if (connection == null) {
       connection = new SqlConnection(file, true, environment, damageListener);
-      addFunctions.accept(connection);
+      addFunctions(connection);
+      reusableConnections.add(connection);
     }
     borrowedCount++;
     return connection;
@@ -132,7 +150,9 @@ public final class ReaderPool implements AutoCloseable {
   private synchronized void returnConnection(SqlConnection connection) {
     connection.setInterruptCondition(() -> false);
     borrowedCount--;
-    if (closed || idleConnections.size() == MAX_IDLE_CONNECTIONS) {
+    if (!reusableConnections.contains(connection)
+        || idleConnections.size() == MAX_IDLE_CONNECTIONS) {
+      reusableConnections.remove(connection);
       connection.close();
     } else {
       idleConnections.push(connection);

@@ -1,8 +1,13 @@
 package app.dunhollow.db.tables.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.state.SnapshotCheck;
+import app.dunhollow.db.core.state.SnapshotInstaller;
+import app.dunhollow.db.core.state.StagedMerge;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.tables.merge.LostWrites;
+import app.dunhollow.db.tables.merge.Merger;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -10,9 +15,11 @@ import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.snapshot.ChunkDecoder.DecodedSegment;
 import app.dunhollow.db.tables.snapshot.format.InstallProgress;
 import app.dunhollow.db.tables.storage.TableStore;
+import app.dunhollow.db.tables.storage.WriteTracker.RowId;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The merge skips a row that was equal. A later write to that row has seen the snapshot's state
  * of it, just as if the row had been merged at the time of its comparison.
  */
-final class SnapshotComparison implements SnapshotCheck {
+public final class SnapshotComparison implements SnapshotCheck {
   /** Past this heap size of the kept rows, the merge decodes a chunk that differs again. */
   private static final long MAX_KEPT_BYTES = 8 * 1024 * 1024;
 
@@ -40,7 +49,24 @@ final class SnapshotComparison implements SnapshotCheck {
   /** The rows of a chunk that differ, with their table ids, and the progress after that chunk. */
   record ComparedChunk(List<DecodedSegment> differences, InstallProgress progress) {}
 
+  /** See {@link #stageMerge}. */
+  public interface Staging {
+    @Nullable StagedMerge startMerge(
+        SnapshotComparison comparison,
+        List<ByteString> chunks,
+        Consumer<SnapshotInstaller> addConcurrentCommits);
+  }
+
+  /** The table id of each segment of a chunk, and the sorted hashes of its differing rows' keys. */
+  @SuppressWarnings("ArrayRecordComponent") // A million boxed hashes would take 20 MB.
+  private record DifferingChunk(int chunkIndex, List<ByteString> tableIds, int[] keyHashes) {}
+
   private final TableStore store;
+  private final ByteString headerChunk;
+  private final BigInteger commitCount;
+  private final Staging staging;
+  private final List<DifferingChunk> differingChunks = new ArrayList<>();
+  private long differingBytes;
   private final BooleanSupplier hasKeptRows;
   private final InstallProgress.Builder progress = InstallProgress.newBuilder();
   private final Map<Integer, ComparedChunk> chunksByIndex = new HashMap<>();
@@ -55,7 +81,11 @@ final class SnapshotComparison implements SnapshotCheck {
       TableStore store,
       ByteString headerChunk,
       BigInteger commitCount,
-      BooleanSupplier hasKeptRows) {
+      BooleanSupplier hasKeptRows,
+      Staging staging) {
+    this.headerChunk = headerChunk;
+    this.commitCount = commitCount;
+    this.staging = staging;
     this.store = store;
     this.hasKeptRows = hasKeptRows;
     try {
@@ -84,6 +114,9 @@ final class SnapshotComparison implements SnapshotCheck {
             new DecodedSegment(segment.tableId(), rows, List.of(), 0, segment.histories()));
       }
     }
+    if (!differences.isEmpty()) {
+      addDifferingChunk(chunk.size(), segments, differences);
+    }
     // Decoding costs little beside the merge of most rows of a chunk.
     if (2 * countRows(differences) <= countRows(segments)) {
       long byteCount = differences.isEmpty() ? 0 : estimateSize(differences, segments);
@@ -98,6 +131,91 @@ final class SnapshotComparison implements SnapshotCheck {
   @Override
   public boolean isValid() {
     return verifier != null && verifier.isComplete();
+  }
+
+  @Override
+  public @Nullable StagedMerge stageMerge(
+      List<ByteString> chunks, Consumer<SnapshotInstaller> addConcurrentCommits) {
+    return isUsable() ? staging.startMerge(this, chunks, addConcurrentCommits) : null;
+  }
+
+  /** Returns a measure of both the time and the disk space that the merge takes. */
+  public long estimateDifferingBytes() {
+    return differingBytes;
+  }
+
+  /** Merges the header into {@code copy}. Continue with {@link #listChunkMerges}. */
+  public SnapshotMerger beginMerge(TableStore copy, Merger copyMerger) {
+    SnapshotMerger merger =
+        new SnapshotMerger(copy, copyMerger, headerChunk, commitCount, () -> {});
+    merger.setProgress(progress.build());
+    return merger;
+  }
+
+  /**
+   * Returns one action for each of {@code chunks} that can have a differing row among {@code
+   * selectedRows}, which merges those. Null selects all rows.
+   */
+  public List<Runnable> listChunkMerges(
+      SnapshotMerger merger, List<ByteString> chunks, @Nullable Set<RowId> selectedRows) {
+    Set<Integer> selectedHashes = new HashSet<>();
+    if (selectedRows != null) {
+      selectedRows.forEach(row -> selectedHashes.add(row.key().hashCode()));
+    }
+    List<Runnable> merges = new ArrayList<>();
+    for (DifferingChunk chunk : differingChunks) {
+      if (selectedRows == null || containsAny(chunk.keyHashes(), selectedHashes)) {
+        merges.add(
+            () ->
+                merger.mergeVerifiedRows(
+                    chunk.chunkIndex(),
+                    decodeRows(chunk, chunks.get(chunk.chunkIndex()), selectedRows)));
+      }
+    }
+    return merges;
+  }
+
+  private static boolean containsAny(int[] sortedHashes, Set<Integer> hashes) {
+    return hashes.size() < sortedHashes.length
+        ? hashes.stream().anyMatch(hash -> Arrays.binarySearch(sortedHashes, hash) >= 0)
+        : Arrays.stream(sortedHashes).anyMatch(hashes::contains);
+  }
+
+  private List<DecodedSegment> decodeRows(
+      DifferingChunk chunk, ByteString content, @Nullable Set<RowId> selectedRows) {
+    List<DecodedSegment> segments = requireNonNull(verifier).decodeChunk(content);
+    List<DecodedSegment> selection = new ArrayList<>();
+    for (int index = 0; index < segments.size(); index++) {
+      ByteString tableId = chunk.tableIds().get(index);
+      List<KeyedRow> rows = new ArrayList<>(segments.get(index).rows());
+      rows.removeIf(
+          row ->
+              Arrays.binarySearch(chunk.keyHashes(), row.key().hashCode()) < 0
+                  || (selectedRows != null
+                      && !selectedRows.contains(new RowId(tableId, row.key()))));
+      if (!rows.isEmpty()) {
+        selection.add(
+            new DecodedSegment(tableId, rows, List.of(), 0, segments.get(index).histories()));
+      }
+    }
+    return selection;
+  }
+
+  private void addDifferingChunk(
+      int chunkBytes, List<DecodedSegment> segments, List<DecodedSegment> differences) {
+    int[] keyHashes =
+        differences.stream()
+            .flatMap(segment -> segment.rows().stream())
+            .mapToInt(row -> row.key().hashCode())
+            .sorted()
+            .toArray();
+    differingChunks.add(
+        new DifferingChunk(
+            progress.getChunkIndex(),
+            segments.stream().map(DecodedSegment::tableId).collect(Collectors.toList()),
+            keyHashes));
+    differingBytes +=
+        (long) keyHashes.length * (ROW_OVERHEAD_BYTES + chunkBytes / countRows(segments));
   }
 
   boolean isUsable() {

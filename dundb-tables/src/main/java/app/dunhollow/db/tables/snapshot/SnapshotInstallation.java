@@ -17,10 +17,13 @@ public final class SnapshotInstallation {
 
   /** Starts the verification of the snapshot whose first chunk is {@code headerChunk}. */
   public SnapshotCheck beginCheck(
-      TableStore store, ByteString headerChunk, BigInteger commitCount) {
+      TableStore store,
+      ByteString headerChunk,
+      BigInteger commitCount,
+      SnapshotComparison.Staging staging) {
     long initialResetCount = resetCount;
     return new SnapshotComparison(
-        store, headerChunk, commitCount, () -> resetCount == initialResetCount);
+        store, headerChunk, commitCount, () -> resetCount == initialResetCount, staging);
   }
 
   /** Returns {@code newMerger}. */

@@ -148,15 +148,25 @@ public final class SnapshotMerger implements SnapshotInstaller {
     if (invalid || chunkIndex != progress.getChunkIndex() + 1) {
       return;
     }
+    mergeVerifiedRows(chunkIndex, chunk.differences());
+    setProgress(chunk.progress());
+  }
+
+  /** Merges rows of the chunk at {@code chunkIndex}, in any order and any number of times. */
+  void mergeVerifiedRows(int chunkIndex, List<DecodedSegment> segments) {
     markUncommitted.run();
     try {
-      chunk.differences().forEach(segment -> mergeSegment(segment.tableId(), segment));
+      segments.forEach(segment -> mergeSegment(segment.tableId(), segment));
     } catch (MalformedDataException e) {
       reportInvalid(chunkIndex, e);
     }
-    boolean initial = progress.getInitial();
-    progress.clear().mergeFrom(chunk.progress()).setInitial(initial);
     store.updateDroppedTables();
+  }
+
+  /** Takes the progress of a comparison, which has verified the chunks up to there. */
+  void setProgress(InstallProgress verified) {
+    boolean initial = progress.getInitial();
+    progress.clear().mergeFrom(verified).setInitial(initial);
   }
 
   @Override

@@ -72,7 +72,9 @@ public final class SnapshotVerifier {
   /** Returns whether {@link SnapshotMerger} would accept {@code chunks}, header first. */
   public static boolean isValid(
       TableStore store, Iterator<ByteString> chunks, BigInteger commitCount) {
-    SnapshotCheck check = new SnapshotComparison(store, chunks.next(), commitCount, () -> false);
+    SnapshotCheck check =
+        new SnapshotComparison(
+            store, chunks.next(), commitCount, () -> false, (comparison, all, commits) -> null);
     chunks.forEachRemaining(check::addChunk);
     return check.isValid();
   }

@@ -78,6 +78,7 @@ public final class DataEraser {
    * quarter of it is free.
    */
   public void requestRewrite(boolean always) {
+    connection.getWriteTracker().stop();
     rewritesAlways = always;
     if (always) {
       store.writeProperty(ERASURE_PROPERTY, 1L);

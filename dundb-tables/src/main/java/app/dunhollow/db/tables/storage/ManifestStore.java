@@ -77,6 +77,10 @@ public final class ManifestStore {
   private void deleteManifests(long endOffset) {
     store
         .getConnection()
+        .getWriteTracker()
+        .addProperties(PROPERTY_PREFIX, toPropertyName(endOffset));
+    store
+        .getConnection()
         .execute(
             "DELETE FROM _dundb_properties WHERE name BETWEEN ? AND ?",
             PROPERTY_PREFIX,

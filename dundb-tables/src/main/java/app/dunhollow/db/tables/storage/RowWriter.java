@@ -23,6 +23,7 @@ public final class RowWriter {
   private final SqlConnection connection;
   private final RowMetadata metadata;
   private final ChecksumTotals checksums;
+  private final ByteString tableId;
   private final int tableHash;
   private final Long tableNumber;
   private final @Nullable ApplicationTable applicationTable;
@@ -35,14 +36,15 @@ public final class RowWriter {
       SqlConnection connection,
       RowMetadata metadata,
       ChecksumTotals checksums,
-      int tableHash,
+      ByteString tableId,
       long tableNumber,
       @Nullable CatalogTable table,
       DropMarks dropMarks) {
     this.connection = connection;
     this.metadata = metadata;
     this.checksums = checksums;
-    this.tableHash = tableHash;
+    this.tableId = tableId;
+    tableHash = RowChecksums.hashBytes(tableId);
     this.tableNumber = tableNumber;
     this.dropMarks = dropMarks;
     applicationTable = table == null ? null : new ApplicationTable(connection, table);
@@ -65,10 +67,7 @@ public final class RowWriter {
   /** Replaces {@code previous} by the state of {@code row}, in the application's table too. */
   public void writeRow(KeyedRow row, StoredRow previous) {
     Long rowNumber = previous.rowNumber();
-    int previousChecksum =
-        previous.checksum() != null
-            ? previous.checksum()
-            : RowChecksums.computeChecksum(tableHash, row.key(), previous.state());
+    int previousChecksum = getChecksum(row.key(), previous);
     if (!isShown(row)) {
       if (rowNumber != null) {
         getApplicationTable().deleteRow(rowNumber);
@@ -84,6 +83,22 @@ public final class RowWriter {
       }
       insertRow(row, getApplicationTable().assignRowNumber(row), previousChecksum);
     }
+  }
+
+  /** Deletes {@code previous}, and leaves no tombstone. */
+  public void deleteRow(ByteString key, StoredRow previous) {
+    Long rowNumber = previous.rowNumber();
+    if (rowNumber != null) {
+      getApplicationTable().deleteRow(rowNumber);
+    }
+    checksums.replaceRow(getChecksum(key, previous), 0);
+    deleteMetadata(key, rowNumber);
+  }
+
+  private int getChecksum(ByteString key, StoredRow stored) {
+    return stored.checksum() != null
+        ? stored.checksum()
+        : RowChecksums.computeChecksum(tableHash, key, stored.state());
   }
 
   /** Stores {@code row}, whose key has no state, with the {@code checksum} of its state. */
@@ -110,6 +125,7 @@ public final class RowWriter {
   }
 
   private void addRecord(ByteString key, @Nullable Long rowNumber, RowState state, int checksum) {
+    connection.getWriteTracker().addRow(tableId, key);
     if (rowNumber == null) {
       hiddenRecords.addRow(
           tableNumber, HiddenKeys.packKey(key), metadata.encodeState(state, checksum, List.of()));
@@ -120,6 +136,7 @@ public final class RowWriter {
 
   /** Deletes, at once, what {@link #writeMetadata} has stored for the same arguments. */
   public void deleteMetadata(ByteString key, @Nullable Long rowNumber) {
+    connection.getWriteTracker().addRow(tableId, key);
     if (rowNumber == null) {
       connection.execute(
           "DELETE FROM _dundb_hidden WHERE table_number = ? AND key = ?",

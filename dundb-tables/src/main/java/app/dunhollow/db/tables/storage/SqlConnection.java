@@ -6,7 +6,6 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.error.DunDbException;
 import app.dunhollow.db.error.InvalidSqlException;
 import app.dunhollow.db.error.StorageException;
-import app.dunhollow.db.tables.Limits;
 import app.dunhollow.db.tables.guard.GuardCache;
 import app.dunhollow.db.tables.row.Values;
 import app.dunhollow.db.tables.schema.Catalog;
@@ -30,10 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.sqlite.ProgressHandler;
 import org.sqlite.SQLiteCommitListener;
-import org.sqlite.SQLiteConfig;
 import org.sqlite.SQLiteConnection;
 import org.sqlite.SQLiteLimits;
-import org.sqlite.SQLiteOpenMode;
 
 /** One SQLite connection with a statement cache. One thread uses it at a time. */
 public final class SqlConnection implements AutoCloseable {
@@ -42,15 +39,13 @@ public final class SqlConnection implements AutoCloseable {
   private static final int MAX_READER_CACHE_KIB = 2 * 1024;
   private static final int MAX_WRITER_CACHE_KIB = 16 * 1024;
   private static final int MAX_LARGE_TRANSACTION_CACHE_KIB = 64 * 1024;
-  private static final int MAX_IDLE_WAL_BYTES = 16 * 1024 * 1024;
   private static final int MAX_CACHED_STATEMENTS = 400;
   private static final int MAX_CACHED_SQL_LENGTH = 16 * 1024;
   private static final int INSTRUCTIONS_PER_TIME_CHECK = 2_000;
-  private static final int BUSY_TIMEOUT_MILLIS = 30_000;
   private static final String SELECT_KEYLESS_TABLES =
       "SELECT name FROM sqlite_master AS object WHERE type = 'table' AND rootpage > 0 AND name NOT GLOB 'sqlite_*' AND NOT EXISTS (SELECT 1 FROM pragma_table_info(object.name, 'main') WHERE pk)";
 
-  private final SQLiteConnection connection;
+  private SQLiteConnection connection;
   private final Environment environment;
   private final DamageListener damageListener;
   private final int cacheKib;
@@ -59,6 +54,8 @@ public final class SqlConnection implements AutoCloseable {
   private final NextKeyFunction nextKeyFunction;
   private final LastInsertFunction lastInsert = new LastInsertFunction();
   private final GuardCache guardCache = new GuardCache();
+  private final WriteTracker writeTracker = new WriteTracker();
+  private final Map<String, org.sqlite.Function> functionsByName = new LinkedHashMap<>();
 
   /** The statements that are not in use, least recently used first. */
   private final Map<String, NativeStatement> idleStatements = new LinkedHashMap<>();
@@ -93,35 +90,17 @@ public final class SqlConnection implements AutoCloseable {
     uuidFunction = new UuidFunction(environment.random());
     keyGenerator = new KeyGenerator(environment);
     nextKeyFunction = new NextKeyFunction(keyGenerator);
-    SQLiteConfig config = new SQLiteConfig();
     cacheKib = readOnly ? MAX_READER_CACHE_KIB : MAX_WRITER_CACHE_KIB;
-    config.setCacheSize(-cacheKib);
-    config.setReadOnly(readOnly);
-    config.setOpenMode(SQLiteOpenMode.NOMUTEX);
-    config.setGetGeneratedKeys(false);
-    config.setPragma(SQLiteConfig.Pragma.LIMIT_COLUMN, Integer.toString(Limits.MAX_SQLITE_COLUMNS));
-    config.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
-    if (!readOnly) {
-      config.setJournalMode(SQLiteConfig.JournalMode.WAL);
-      config.setSynchronous(SQLiteConfig.SynchronousMode.FULL);
-      config.enableFullSync(true);
-      // A replaced secret or row must not stay readable in free space.
-      config.setPragma(SQLiteConfig.Pragma.SECURE_DELETE, "true");
+    open(uri, readOnly);
+  }
 
-      config.setJournalSizeLimit(MAX_IDLE_WAL_BYTES);
-      config.enableRecursiveTriggers(true);
-      config.setLegacyAlterTable(true);
-    }
+  private void open(String uri, boolean readOnly) {
     try {
-      TemporaryDirectory.configureOnce();
-      connection = (SQLiteConnection) config.createConnection("jdbc:sqlite:" + uri);
+      connection = NativeConnections.openConnection(uri, readOnly, cacheKib);
     } catch (SQLException e) {
       throw reportIfDamage(SqlErrors.toStorageException(e));
     }
     try {
-      connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
-      // The driver lowers this to 1 MB. The tokenizer enforces the documented limit instead.
-      connection.setLimit(SQLiteLimits.SQLITE_LIMIT_SQL_LENGTH, Integer.MAX_VALUE);
       if (!readOnly) {
         syncRecoveredCommits();
       }
@@ -132,6 +111,27 @@ public final class SqlConnection implements AutoCloseable {
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }
+  }
+
+  /**
+   * Closes this writer, runs {@code whileClosed}, and opens {@code file} with the same functions.
+   * It loses the temporary objects and the settings. After an exception, repeat the call.
+   */
+  public void reopen(Path file, Runnable whileClosed) {
+    rolledBack = true;
+    close();
+    idleStatements.clear();
+    lengthLimit = 0;
+    loadedSchema = null;
+    hasLargeCache = false;
+    whileClosed.run();
+    open(file.toUri().toString(), false);
+    new LinkedHashMap<>(functionsByName).forEach(this::createFunction);
+    rolledBack = false;
+  }
+
+  public WriteTracker getWriteTracker() {
+    return writeTracker;
   }
 
   /** Opens a reader of {@code file} as it was at its last checkpoint. No checkpoint may follow. */
@@ -293,6 +293,7 @@ public final class SqlConnection implements AutoCloseable {
   public void createFunction(String name, org.sqlite.Function function) {
     try {
       org.sqlite.Function.create(connection, name, function);
+      functionsByName.put(name, function);
     } catch (SQLException e) {
       throw SqlErrors.toStorageException(e);
     }
@@ -435,7 +436,7 @@ public final class SqlConnection implements AutoCloseable {
         return isEmpty;
       } finally {
         connection.setLimit(SQLiteLimits.SQLITE_LIMIT_ATTACHED, 0);
-        connection.setBusyTimeout(BUSY_TIMEOUT_MILLIS);
+        connection.setBusyTimeout(NativeConnections.BUSY_TIMEOUT_MILLIS);
       }
     } catch (SQLException e) {
       LOG.warn("Cannot erase deleted content from the group's file", e);

@@ -96,7 +96,7 @@ public final class TableRows {
               connection,
               metadata,
               checksums,
-              tableHash,
+              tableId,
               ids.assignNumber(tableId),
               table,
               dropMarks);

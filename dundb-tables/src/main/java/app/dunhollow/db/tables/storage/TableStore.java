@@ -157,10 +157,12 @@ public final class TableStore {
   }
 
   public void writeProperty(String name, Object value) {
+    connection.getWriteTracker().addProperties(name, name);
     connection.execute("REPLACE INTO _dundb_properties VALUES (?, ?)", name, value);
   }
 
   public void deleteProperty(String name) {
+    connection.getWriteTracker().addProperties(name, name);
     connection.execute("DELETE FROM _dundb_properties WHERE name = ?", name);
   }
 
@@ -391,7 +393,20 @@ public final class TableStore {
   public void reload() {
     catalog.markReplaced();
     dropTriggers();
+    setChecksIgnored(false);
     load();
+  }
+
+  /**
+   * Call after the connection has moved to the file of {@code copy}, whose drops can be pending.
+   */
+  public void continueOnCopy(TableStore copy) {
+    Set<ByteString> pendingVoidDropIds = nextVoidDropIds;
+    reload();
+    nextVoidDropIds = pendingVoidDropIds;
+    activeDrops = copy.activeDrops;
+    recordOverwrite();
+    connection.markWritten();
   }
 
   /** A point to which the open transaction can return. */
@@ -509,6 +524,7 @@ public final class TableStore {
   }
 
   private void replaceCatalog(Collection<SchemaChange> changes, SchemaOverride override) {
+    connection.getWriteTracker().stop();
     Catalog oldCatalog = catalog;
     oldCatalog.markReplaced();
     catalog =

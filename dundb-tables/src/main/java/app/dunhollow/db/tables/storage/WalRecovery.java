@@ -58,6 +58,7 @@ public final class WalRecovery {
    */
   public static void repairWal(Path file, SectorInput.SectorReader reader, Clock clock)
       throws IOException {
+    FileReplacement.recoverFile(file);
     WalDamage damage = WalDamage.findDamage(file, reader);
     Path failureMarker = file.resolveSibling(file.getFileName() + "-wal-read-failures");
     if (damage != null) {
