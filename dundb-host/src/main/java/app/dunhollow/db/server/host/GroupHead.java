@@ -4,6 +4,7 @@ import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Scheduler;
+import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.replication.log.Ancestry;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Entry;
@@ -40,6 +41,15 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
   static @Nullable GroupHead load(GroupId groupId, RecordStore store, HostedStore groupStore) {
     groupStore.prefetchRecords(RecordType.HEAD, RecordType.CONTROL);
     try {
+      return read(groupId, store, groupStore);
+    } finally {
+      groupStore.discardPrefetches();
+    }
+  }
+
+  /** Like {@link #load}, on any thread. A concurrent commit can make the result null. */
+  static @Nullable GroupHead read(GroupId groupId, RecordStore store, GroupStore groupStore) {
+    try {
       HeadRecord record = store.getMessageOrEmpty(RecordType.HEAD.createKey(), HeadRecord.parser());
       if (record.getNextSequence() == 0) {
         return null;
@@ -51,8 +61,6 @@ record GroupHead(GroupId groupId, HeadRecord record, EntryLog log) {
           : null;
     } catch (CorruptRecordException e) {
       return null;
-    } finally {
-      groupStore.discardPrefetches();
     }
   }
 

@@ -9,6 +9,7 @@ import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.quota.QuotaUsage;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
+import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.server.proto.GroupUsage;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -173,9 +174,12 @@ final class UsageIndex {
   /** The time of the last change is unknown, so it counts as now: no group seems idle wrongly. */
   private @Nullable GroupUsage measureGroup(GroupId groupId, ByteString digest) {
     try {
-      ReplicaState state =
-          new ReplicaState(machine, groupId, new ReadOnlyStore(storage.getStore(groupId)), null);
-      QuotaUsage usage = new HostQuota(state, policy).measureUsage();
+      GroupStore groupStore = new ReadOnlyStore(storage.getStore(groupId));
+      GroupHead head = GroupHead.read(groupId, new RecordStore(groupStore), groupStore);
+      QuotaUsage usage =
+          head != null
+              ? head.measureUsage()
+              : new HostQuota(new ReplicaState(machine, groupId, groupStore, null), policy).measureUsage();
       return createRecord(groupId, new Change(digest, usage, getWallMillis(), true));
     } catch (CorruptRecordException e) {
       LOG.debug("Cannot measure a group: groupId={}, cause={}", groupId, e.getMessage());
