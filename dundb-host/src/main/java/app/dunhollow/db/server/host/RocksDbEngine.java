@@ -7,7 +7,6 @@ import app.dunhollow.db.core.storage.GroupStore;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.store.RecordType;
 import app.dunhollow.db.server.proto.GroupSummary;
-import app.dunhollow.db.transport.socket.DescriptorBudget;
 import com.google.protobuf.ByteString;
 import java.io.File;
 import java.io.IOException;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -29,15 +29,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
-import org.rocksdb.BlockBasedTableConfig;
-import org.rocksdb.BloomFilter;
-import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
-import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
-import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -62,29 +55,8 @@ public final class RocksDbEngine implements HostStorage {
   private static final ByteString DATA_PREFIX = ByteString.copyFrom(new byte[] {1});
   private static final ByteString HOST_PREFIX = ByteString.copyFrom(new byte[] {2});
   private static final ByteString SMALLEST_BYTE = ByteString.copyFrom(new byte[] {0});
-  private static final long BLOCK_CACHE_BYTES = 256L * 1024 * 1024;
-  private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final double MEMTABLE_BLOOM_RATIO = 0.02;
-
-  /** Larger values, such as snapshot chunks, go to blob files, which compaction rarely rewrites. */
-  private static final long MIN_BLOB_BYTES = 4096;
-
-  /** With the default of two, a refill stalls every commit until a flush has ended. */
-  private static final int MEMTABLE_COUNT = 4;
-
-  /** RocksDB uses a quarter of them for flushes, and a refill needs two. */
-  private static final int BACKGROUND_JOB_COUNT = 8;
-
-  /** Flushes reach the disk in steps of this size, so that no commit waits behind a whole file. */
-  private static final long BYTES_PER_SYNC = 1024 * 1024;
-
-  /** This many flushed files start a compaction. It is RocksDB's default. */
-  private static final int LEVEL0_FILE_COUNT = 4;
-
-  /** A refill flushes several times a second, and each compaction rewrites the next level. */
-  private static final int IMPORT_LEVEL0_FILE_COUNT = 24;
-
-  private static final int INFO_LOG_FILE_COUNT = 4;
+  private static final long HEAD_CACHE_BYTES =
+      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private interface DatabaseCall<T extends @Nullable Object> {
     T call() throws RocksDBException;
@@ -104,6 +76,7 @@ public final class RocksDbEngine implements HostStorage {
   private final WriteOptions unsyncedWrite;
   private final WriteOptions unloggedWrite;
   private final WriteFailures writeFailures = new WriteFailures();
+  private final HeadRangeCache headCache = new HeadRangeCache(HEAD_CACHE_BYTES);
   private final AtomicLong groupCount = new AtomicLong();
   private final AtomicBoolean importing = new AtomicBoolean();
 
@@ -130,7 +103,11 @@ public final class RocksDbEngine implements HostStorage {
       database =
           registerResource(
               RocksDbWalRecovery.openDatabase(
-                  createOptions(), directory, nativeDirectory.getName(), this::registerResource));
+                  RocksDbOptions.createOptions(
+                      directory, disk, DATA_PREFIX.size() + GroupId.LENGTH, this::registerResource),
+                  directory,
+                  nativeDirectory.getName(),
+                  this::registerResource));
       RocksDbWalRecovery.verifySequence(database, directory);
       groupCount.set(scanRange(GROUP_PREFIX, DATA_PREFIX, (key, value) -> true));
       fileEraser = new RocksDbFileEraser(database, directory, disk, importing::get);
@@ -174,11 +151,13 @@ public final class RocksDbEngine implements HostStorage {
 
   @Override
   public void eraseGroup(GroupId groupId) {
+    HeadRangeCache.Update update = headCache.beginUpdate(groupId);
     try {
       if (callDatabase(new Store(groupId)::deleteKeys)) {
         groupCount.decrementAndGet();
       }
     } finally {
+      update.finish(null);
       digestListener.accept(groupId);
     }
   }
@@ -236,7 +215,7 @@ public final class RocksDbEngine implements HostStorage {
             for (Write write : writes) {
               newGroupCount += ((Store) write.store()).addChanges(batch, write.changes()) ? 1 : 0;
             }
-            runWrite(() -> database.write(options, batch));
+            writeThroughCache(writes, () -> database.write(options, batch));
             disk.recordWrite(batch.getDataSize());
             fileEraser.recordWrite(batch.getDataSize());
             if (erases) {
@@ -248,6 +227,25 @@ public final class RocksDbEngine implements HostStorage {
           writes.forEach(write -> ((Store) write.store()).listed |= !write.changes().isEmpty());
           return groupCount.addAndGet(newGroupCount);
         });
+  }
+
+  private void writeThroughCache(List<Write> writes, DatabaseWrite databaseWrite) {
+    Map<HeadRangeCache.Update, Write> updates = new LinkedHashMap<>();
+    boolean stored = false;
+    try {
+      for (Write write : writes) {
+        GroupId groupId = ((Store) write.store()).groupId;
+        if (groupId != null && HeadRangeCache.isChangedBy(write.changes())) {
+          updates.put(headCache.beginUpdate(groupId), write);
+        }
+      }
+      runWrite(databaseWrite);
+      stored = true;
+    } finally {
+      for (Map.Entry<HeadRangeCache.Update, Write> update : updates.entrySet()) {
+        update.getKey().finish(stored ? update.getValue().changes() : null);
+      }
+    }
   }
 
   /** Bypasses the write-ahead log, so that each byte reaches the disk once. */
@@ -284,7 +282,6 @@ public final class RocksDbEngine implements HostStorage {
         });
   }
 
-  /** Garbage collection would rewrite the oldest quarter of all blobs in each compaction. */
   @Override
   public void setImporting(boolean newImporting) {
     if (importing.getAndSet(newImporting) != newImporting) {
@@ -293,12 +290,7 @@ public final class RocksDbEngine implements HostStorage {
       }
       callDatabase(
           () -> {
-            database.setOptions(
-                MutableColumnFamilyOptions.builder()
-                    .setEnableBlobGarbageCollection(!newImporting)
-                    .setLevel0FileNumCompactionTrigger(
-                        newImporting ? IMPORT_LEVEL0_FILE_COUNT : LEVEL0_FILE_COUNT)
-                    .build());
+            database.setOptions(RocksDbOptions.createMutableOptions(newImporting));
             return newImporting;
           });
     }
@@ -346,44 +338,6 @@ public final class RocksDbEngine implements HostStorage {
       throw StorageException.forFailure("Cannot extract RocksDB into " + directory + ": " + e, e);
     }
     RocksDB.loadLibrary();
-  }
-
-  private Options createOptions() {
-    return registerResource(new Options())
-        .setCreateIfMissing(true)
-        // Nearly every byte is a ciphertext, a hash or a signature.
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        // A scan of one group skips the memtables and files that hold nothing of it.
-        .useFixedLengthPrefixExtractor(DATA_PREFIX.size() + GroupId.LENGTH)
-        .setMemtablePrefixBloomSizeRatio(MEMTABLE_BLOOM_RATIO)
-        .setMemtableWholeKeyFiltering(true)
-        .setEnableBlobFiles(true)
-        .setMinBlobSize(MIN_BLOB_BYTES)
-        .setEnableBlobGarbageCollection(true)
-        // The copy of one file must fit into the reserve.
-        .setBlobFileSize(2 * disk.getWriteBufferBytes())
-        .setMaxOpenFiles(DescriptorBudget.forThisProcess().getStorageFileCount())
-
-        // Otherwise each group commit waits until all of its writers have had a core.
-        .setAllowConcurrentMemtableWrite(false)
-        .setEnableWriteThreadAdaptiveYield(false)
-        .setWriteBufferSize(disk.getWriteBufferBytes())
-        .setMaxWriteBufferNumber(MEMTABLE_COUNT)
-        .setLevel0SlowdownWritesTrigger(3 * IMPORT_LEVEL0_FILE_COUNT)
-        .setLevel0StopWritesTrigger(4 * IMPORT_LEVEL0_FILE_COUNT)
-        .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
-        // Otherwise a refill would evict the groups in use from the page cache.
-        .setUseDirectIoForFlushAndCompaction(DirectIoProbe.isSupported(directory))
-        .setBytesPerSync(BYTES_PER_SYNC)
-        // Otherwise the last scan of a rewritten version deletes its files, for up to half a
-        // second.
-        .setAvoidUnnecessaryBlockingIO(true)
-        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-        .setKeepLogFileNum(INFO_LOG_FILE_COUNT)
-        .setTableFormatConfig(
-            new BlockBasedTableConfig()
-                .setBlockCache(registerResource(new LRUCache(BLOCK_CACHE_BYTES)))
-                .setFilterPolicy(registerResource(new BloomFilter(BLOOM_BITS_PER_KEY))));
   }
 
   private <T extends AbstractNativeReference> T registerResource(T resource) {
@@ -472,6 +426,17 @@ public final class RocksDbEngine implements HostStorage {
 
     @Override
     public void scan(
+        ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
+      if (groupId != null
+          && startKey.equals(HeadRangeCache.START_KEY)
+          && endKey.equals(HeadRangeCache.END_KEY)) {
+        headCache.scanRecords(groupId, visitor, each -> scanDatabase(startKey, endKey, each));
+      } else {
+        scanDatabase(startKey, endKey, visitor);
+      }
+    }
+
+    private void scanDatabase(
         ByteString startKey, ByteString endKey, BiPredicate<ByteString, ByteString> visitor) {
       callDatabase(
           () ->

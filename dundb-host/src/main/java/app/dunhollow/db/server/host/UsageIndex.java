@@ -179,7 +179,8 @@ final class UsageIndex {
       QuotaUsage usage =
           head != null
               ? head.measureUsage()
-              : new HostQuota(new ReplicaState(machine, groupId, groupStore, null), policy).measureUsage();
+              : new HostQuota(new ReplicaState(machine, groupId, groupStore, null), policy)
+                  .measureUsage();
       return createRecord(groupId, new Change(digest, usage, getWallMillis(), true));
     } catch (CorruptRecordException e) {
       LOG.debug("Cannot measure a group: groupId={}, cause={}", groupId, e.getMessage());
