@@ -1,7 +1,8 @@
 # Attempts at the open losses and wrong answers
 
 This lists each "Lost data", "Security" and "Wrong answer" row of [the known issues](../docs/known-issues.md), with the attempts that did not remove it. A name in code font is a patch in
-[prototypes/open-bugs](../prototypes/open-bugs). Most are against commit c7a95e9b; `caught_up_reads_two_hosts`, `inlined_view_keeps_limit` and `numbers_become_decimal_text` are against 2392375d or one shortly after it.
+[prototypes/open-bugs](../prototypes/open-bugs). Most are against commit c7a95e9b; `caught_up_reads_two_hosts`, `inlined_view_keeps_limit` and `numbers_become_decimal_text` are against 2392375d or one shortly after it, and
+`merge_twin_tables` and `other_edit_explains_result` against bb72c9bf.
 Each ran once, with the test classes of its area. "Fixes" means that the row's marked test passed. An attempt that changes only one condition is marked as an experiment.
 
 ## Lost data and security
@@ -28,10 +29,32 @@ An ordinary transaction does not say that it is a migration. As [named migration
 | --- | --- | --- |
 | A conversion by UPDATE | `update_lists_conflicts`: an UPDATE after a schema change publishes a conversion | Fixes it by a conflict, and converts nothing. 22 other tests fail. It would also list every offline edit of a column in which one row was corrected. |
 | An UPDATE after a skipped version | `undeclared_update_uses_group_names` | Fixes it, and gives an old version's UPDATE after a restart the wrong column. The two statements are equal, so no rule can serve both. |
-| A rebuild across releases | Column aliases, and `permuted_key_starts_a_table` (an experiment) | Aliases are built for rebuilds that differ in a column. The patch fixes the reordered key, and ends the documented continuation of such a rebuild on 42a1f311 and this release. A device cannot know which release an offline peer ran. |
+| A rebuild across releases | Column aliases, and [merging the two tables](#merging-the-tables-of-two-releases) | Aliases are built for rebuilds that differ in a column. The merge fixes the marked test and later inserts, but not later updates or deletes. The experiment `permuted_key_starts_a_table` ends the documented continuation of such a rebuild. |
 | Rebuilds that count as a DROP | `inlined_view_keeps_limit`: the inlined view keeps a reference that the guard counts | Fixes the view, and the first execution has the right limit. But the retry for large values checks the patterns of real views only, so a peer's view would run without a limit. The CTE needs more inference. |
 | A rebuild undoes a rename | `rebuild_keeps_rename` | Fixes both forms, but also overrides a rebuild that renames the column itself. Every member must replay alike, so it needs a marker at level 2, and it cannot pair migrations of different revisions. The manual of 42a1f311 also promises the present rule. |
-| Two converted edits are listed, from commits or a snapshot | Recognize a rebuild's results by their versions | Built for rebuilds, which list neither. For an UPDATE, the two histories of `MigratedValueTest.updatesThat…` leave the same cells, and one needs the conflicts. `no_conversions` (an experiment) fixes both rows, and lists no unconverted value at all. |
+| Two converted edits are listed | [`other_edit_explains_result`](#telling-a-converted-edit-from-a-reverted-one) | Fixes it, and hides the conflict of two edits that are really lost. |
+| One converted edit is listed after a snapshot | [The conversion names its transaction's start](#telling-a-converted-edit-from-a-reverted-one) | Fixed, unless 42a1f311 ran the other migration. |
+
+### Merging the tables of two releases
+
+`merge_twin_tables` finds a table with a suffix whose twin has its name, its columns and a permutation of its key. After each commit, it merges the first one's row states into the twin, under the permuted keys.
+It takes an insert of a key that the twin knows for the rebuild's copy. The patch's test makes one write on either device after both runs:
+
+| Write | Result |
+| --- | --- |
+| INSERT of a new key | Both devices show it. |
+| UPDATE, DELETE, REPLACE | The write is missing from the table that keeps the name. |
+
+The copies of one run are new inserts, and nothing in a row state tells them from an app's. So the merge either skips a write or lets a copy replace one. It also scans the table for each commit, and covers
+no split table. The other 46 tests of rebuilds that ran did not fail. It is not used: today the rows at least stay in a table of their own, and are listed.
+
+### Telling a converted edit from a reverted one
+
+A device lists its edit of a dropped column if the other device's run did not read that edit, and wrote a result. That check took any earlier edit by the other device for a result, once a snapshot
+brought both together. A conversion now names the point before its transaction's versions, which tells them apart exactly.
+
+With edits of two columns, `other_edit_explains_result` lists nothing if each device's result survives beside its own edit. That fixes the marked test. But `updatesThatRevertEditsOfTwoColumnsListBoth` then fails,
+as the only one of 62: there each result derives from the other column, both edits are lost, and the cells are the same. Only the UPDATE's expressions tell the two apart, and a false conflict is the smaller harm.
 
 ### Can the inference go?
 
@@ -57,7 +80,7 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 | Row | Attempt | Result |
 | --- | --- | --- |
 | A damaged row of an open group | `verify_read_tables`: an INSERT ... SELECT verifies its sources | Fixes that statement. Copying one of 100,000 rows then takes 227 ms, against 1.3 ms for an unverified read of it, and queries and indexes stay unverified. Page checksums need a VFS, which the driver lacks. |
-| A repair without a manifest | [Manifests](bugs/salvage-delivers-partial-transaction.md), and `withhold_without_manifests` (an experiment) | Manifests are built, and leave this case. The patch fixes both tests, and no other fails. But after any damaged table it drops all unsent rows that have no manifest, as every single-row write has none. That is a loss. Even an exact variant would withhold intact transactions, because only the destroyed records name their rows. |
+| A repair without a manifest | [Manifests, and the versions in a lost row's metadata](bugs/salvage-delivers-partial-transaction.md) | Both are built. A destroyed tombstone or metadata record leaves no trace, and nothing in a file says that an earlier release wrote its unsent commits. The experiment `withhold_without_manifests` fixes every case, but drops each intact single-row write after any damaged table. |
 | A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |
 | Hibernate's `LocalDateTime` | Text in new groups | [Built](bugs/hibernate-default-time-values.md). An earlier group's integers do not name their writer's zone. |
 | A device lacks an earlier named migration | Treat a write as earlier if it sets a replaced column, or is an insert without an added one | Built. An update of another column, and a row that feeds another table, give no such evidence. A stage would have to name the set of known migrations, not count them. |

@@ -13,7 +13,9 @@
   replicated transaction, which stayed until the next one, caused false conflicts.
 - **Rejected:** Withholding every transaction without a commit would lose intact writes. A row count per version cannot
   tell a destroyed change from an overwritten one.
-- **Open:** Without its manifest, nothing identifies a transaction: `transactionWithADestroyedManifestIsNotDeliveredInPart` and
+- **Without manifests:** If a page of them is unreadable, the salvage groups the device's changes by version (`UnlistedTransactions`). A version is incomplete if more metadata
+  records than intact rows have it. It does not do so otherwise, because a replicated transaction has no manifest either.
+- **Open:** `transactionWithADestroyedManifestAndTombstoneIsNotDeliveredInPart` and
   `transactionOfAnEarlierReleaseIsNotDeliveredInPart` are marked as expected to fail.
 - **Limits:** A later commit that survives has what it computed
   from the withheld one, as a counter's running total does.

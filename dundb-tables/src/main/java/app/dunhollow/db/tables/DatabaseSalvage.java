@@ -10,6 +10,7 @@ import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.tables.merge.ConflictLog;
 import app.dunhollow.db.tables.merge.IncompleteTransactions;
 import app.dunhollow.db.tables.merge.SnapshotCausality;
+import app.dunhollow.db.tables.merge.UnlistedTransactions;
 import app.dunhollow.db.tables.row.Increments;
 import app.dunhollow.db.tables.row.KeyedRow;
 import app.dunhollow.db.tables.row.MalformedDataException;
@@ -159,11 +160,17 @@ public final class DatabaseSalvage implements AutoCloseable {
           List<SchemaChange> changes = new ArrayList<>();
           runStep.accept(() -> changes.addAll(readSchemaAndMergeName(store)));
           Map<String, String> idempotencyKeys = new HashMap<>();
-          Map<String, ByteString> manifests = readManifests(idempotencyKeys);
+          Map<String, ByteString> manifests = new TreeMap<>(Comparator.reverseOrder());
+          boolean hasAllManifests = readManifests(manifests, idempotencyKeys);
           IncompleteTransactions incomplete =
               new IncompleteTransactions(target.getTableStore(), manifests.values());
           incomplete.addSchemaChanges(changes);
           Set<ByteString> tableIds = VerifiedScan.listTableIds(store);
+          if (!hasAllManifests) {
+            UnlistedTransactions unlisted = new UnlistedTransactions(this::isOwnVersion);
+            tableIds.forEach(tableId -> unlisted.addTable(tableId, store.getRows(tableId)));
+            incomplete.addTransactions(unlisted);
+          }
           for (ByteString tableId : tableIds) {
             store
                 .getRows(tableId)
@@ -335,10 +342,10 @@ public final class DatabaseSalvage implements AutoCloseable {
         });
   }
 
-  /** Returns the readable manifests by name, newest first, and fills {@code idempotencyKeys}. */
-  private Map<String, ByteString> readManifests(Map<String, String> idempotencyKeys) {
-    Map<String, ByteString> manifests = new TreeMap<>(Comparator.reverseOrder());
-    scanReadableRows(
+  /** Fills both maps by the manifests' names, and returns false if it had to skip a page. */
+  private boolean readManifests(
+      Map<String, ByteString> manifests, Map<String, String> idempotencyKeys) {
+    return scanReadableRows(
         source,
         "name, value FROM _dundb_properties",
         (name, value) -> {
@@ -353,7 +360,6 @@ public final class DatabaseSalvage implements AutoCloseable {
             idempotencyKeys.put(text, key);
           }
         });
-    return manifests;
   }
 
   private List<SchemaChange> readSchemaAndMergeName(TableStore store) {

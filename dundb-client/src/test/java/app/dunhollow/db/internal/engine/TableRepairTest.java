@@ -188,7 +188,32 @@ class TableRepairTest extends VirtualGroupFixture {
   }
 
   @Test
-  @ExpectedToFail("Only the commit and the manifest identify the changes of a transaction")
+  void destroyedManifestsWithholdOnlyTheTransactionsThatNeedALostRow() throws Exception {
+    loseCommits(
+        null,
+        "INSERT INTO items (id, amount) VALUES ('a', '1'); INSERT INTO files (id) VALUES ('receipt')",
+        "UPDATE items SET amount = '2' WHERE id = 'a'; INSERT INTO items (id, amount) VALUES ('b', '1')",
+        "UPDATE items SET amount = 'paid' WHERE id = 'rent'");
+    zeroPage(writer.file, writer.findRootPage("_dundb_properties"));
+
+    zeroRootPageAndSync("files");
+
+    assertAllDevicesHave("rent=paid");
+    assertThat(writer.engine.getReader().getConflicts()).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("Only the commit and the manifest name a tombstone's transaction")
+  void transactionWithADestroyedManifestAndTombstoneIsNotDeliveredInPart() throws Exception {
+    loseCommits(null, "DELETE FROM items; INSERT INTO items (id, amount) VALUES ('a', '1')");
+    zeroPage(writer.file, writer.findRootPage("_dundb_properties"));
+
+    zeroRootPageAndSync("_dundb_hidden");
+
+    assertThat(founder.queryColumn(SELECT_ITEMS)).containsExactly("rent=amount-10");
+  }
+
+  @Test
   void transactionWithADestroyedManifestIsNotDeliveredInPart() throws Exception {
     loseCommits(null, PAYMENT_SCRIPT);
     zeroPage(writer.file, writer.findRootPage("_dundb_properties"));

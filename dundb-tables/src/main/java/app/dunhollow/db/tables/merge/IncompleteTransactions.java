@@ -60,6 +60,22 @@ public final class IncompleteTransactions {
     }
   }
 
+  /** Adds the transactions that the replay lacks, before the first {@link #addRow}. */
+  public void addTransactions(UnlistedTransactions unlisted) {
+    unlisted.forEachTransaction(
+        (changes, isComplete) -> {
+          if (changes.stream().allMatch(this::hasChange)) {
+            return;
+          }
+          changes.forEach(change -> sourceStates.put(toRowId(change), RowState.EMPTY));
+          if (isComplete) {
+            transactions.add(new ArrayList<>(changes));
+          } else {
+            changes.forEach(this::withholdChange);
+          }
+        });
+  }
+
   /** Returns whether {@code store} has each change of {@code manifest}, or a later one. */
   public static boolean isComplete(TableStore store, ByteString manifest) {
     return new IncompleteTransactions(store, List.of(manifest)).transactions.isEmpty();

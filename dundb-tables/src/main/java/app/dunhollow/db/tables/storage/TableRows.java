@@ -24,6 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -429,17 +430,23 @@ public final class TableRows {
   boolean hasValueWithoutColumn(String columnId) {
     BinaryWriter encodedId = new BinaryWriter();
     encodedId.writeText(columnId);
+    return hasVisibleMetadata(
+        encodedId.toByteString(),
+        state ->
+            state.findVisibleCell(columnId) != null || Increments.findSum(state, columnId) != null);
+  }
+
+  /** Tests the visible states whose metadata has {@code substring}, without reading their rows. */
+  public boolean hasVisibleMetadata(ByteString substring, Predicate<RowState> condition) {
     List<@Nullable Object> emptyRow = Arrays.asList(new Object[columns.size()]);
     try (RowCursor cursor =
         connection.query(
             "SELECT state FROM _dundb_visible WHERE table_number = ? AND instr(state, ?)",
             ids.findNumber(tableId),
-            encodedId.toByteString())) {
+            substring)) {
       for (@Nullable Object[] row = cursor.readValues(); row != null; row = cursor.readValues()) {
         ByteString stored = toBytes(row[0]);
-        RowState state = connection.decodeContent(() -> decodeState(stored, emptyRow));
-        if (state.findVisibleCell(columnId) != null
-            || Increments.findSum(state, columnId) != null) {
+        if (condition.test(connection.decodeContent(() -> decodeState(stored, emptyRow)))) {
           return true;
         }
       }

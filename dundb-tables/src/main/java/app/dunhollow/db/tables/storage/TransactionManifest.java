@@ -81,6 +81,11 @@ public final class TransactionManifest {
   }
 
   public void addRow(ByteString tableId, ByteString key, RowState change) {
+    listChanges(tableId, key, change).forEach(this::addChange);
+  }
+
+  /** Returns the parts of a row's {@code change}, one for each of its versions. */
+  public static List<Change> listChanges(ByteString tableId, ByteString key, RowState change) {
     Map<Version, List<String>> columnIds = new TreeMap<>();
     Base base = change.base().withValues(Collections.emptyMap());
     if (base.kind() != Base.Kind.NONE) {
@@ -93,15 +98,17 @@ public final class TransactionManifest {
                 columnIds
                     .computeIfAbsent(cell.version(), version -> new ArrayList<>())
                     .add(columnId));
+    List<Change> changes = new ArrayList<>(columnIds.size());
     columnIds.forEach(
         (version, ids) ->
-            addChange(
+            changes.add(
                 new Change(
                     tableId,
                     key,
                     version,
                     version.equals(base.version()) ? base : Base.NONE,
                     ids)));
+    return changes;
   }
 
   public void addSchemaChange(SchemaChange change) {
