@@ -29,7 +29,7 @@ An ordinary transaction does not say that it is a migration. As [named migration
 | --- | --- | --- |
 | A conversion by UPDATE | `update_lists_conflicts`: an UPDATE after a schema change publishes a conversion | Fixes it by a conflict, and converts nothing. 22 other tests fail. It would also list every offline edit of a column in which one row was corrected. |
 | An UPDATE after a skipped version | `undeclared_update_uses_group_names` | Fixes it, and gives an old version's UPDATE after a restart the wrong column. The two statements are equal, so no rule can serve both. |
-| A rebuild across releases | Column aliases, and [merging the two tables](#merging-the-tables-of-two-releases) | Aliases are built for rebuilds that differ in a column. The merge fixes the marked test and later inserts, but not later updates or deletes. The experiment `permuted_key_starts_a_table` ends the documented continuation of such a rebuild. |
+| A rebuild across releases | Column aliases, and [merging the two tables](#merging-the-tables-of-two-releases) | Aliases are built for rebuilds that differ in a column. The merge fixes the marked test, but not a write that precedes the other device's run. The experiment `permuted_key_starts_a_table` ends the documented continuation of such a rebuild. |
 | Rebuilds that count as a DROP | `inlined_view_keeps_limit`: the inlined view keeps a reference that the guard counts | Fixes the view, and the first execution has the right limit. But the retry for large values checks the patterns of real views only, so a peer's view would run without a limit. The CTE needs more inference. |
 | A rebuild undoes a rename | `rebuild_keeps_rename` | Fixes both forms, but also overrides a rebuild that renames the column itself. Every member must replay alike, so it needs a marker at level 2, and it cannot pair migrations of different revisions. The manual of 42a1f311 also promises the present rule. |
 | Two converted edits are listed | [`other_edit_explains_result`](#telling-a-converted-edit-from-a-reverted-one) | Fixes it, and hides the conflict of two edits that are really lost. |
@@ -38,15 +38,11 @@ An ordinary transaction does not say that it is a migration. As [named migration
 ### Merging the tables of two releases
 
 `merge_twin_tables` finds a table with a suffix whose twin has its name, its columns and a permutation of its key. After each commit, it merges the first one's row states into the twin, under the permuted keys.
-It takes an insert of a key that the twin knows for the rebuild's copy. The patch's test makes one write on either device after both runs:
+It takes an insert of a key that the twin knows for the rebuild's copy. The patch's test makes an INSERT, UPDATE, DELETE or REPLACE on either device, before or after the other's run.
 
-| Write | Result |
-| --- | --- |
-| INSERT of a new key | Both devices show it. |
-| UPDATE, DELETE, REPLACE | The write is missing from the table that keeps the name. |
-
-The copies of one run are new inserts, and nothing in a row state tells them from an app's. So the merge either skips a write or lets a copy replace one. It also scans the table for each commit, and covers
-no split table. The other 46 tests of rebuilds that ran did not fail. It is not used: today the rows at least stay in a table of their own, and are listed.
+13 of those 16 cases pass, as do the marked test and the other tests of rebuilds. An UPDATE, DELETE or REPLACE by the device that continued the table is lost if the other device copies the row later,
+because that copy is a newer insert, and nothing in a row state tells it from an app's. Members of 42a1f311 would not apply the merge either, so members would differ, and it covers no split table. It is not used.
+The first version looked only at visible tables, and so missed every update: the continued table counts as dropped.
 
 ### Telling a converted edit from a reverted one
 
