@@ -75,6 +75,7 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 
 | Row | Attempt | Result |
 | --- | --- | --- |
+| `caught_up` from a host that was just cut off | [A wait asks a second host](status-claims.md#a-wait-needs-two-hosts); `caught_up_reads_two_hosts` always does | The first is built, and fixes every wait. The patch also fixes the flag of a join. But each device then holds two host connections, and a commit to five devices causes 3,038 bytes instead of 1,519. |
 | A damaged row of an open group | `verify_read_tables`: an INSERT ... SELECT verifies its sources | Fixes that statement. Copying one of 100,000 rows then takes 227 ms, against 1.3 ms for an unverified read of it, and queries and indexes stay unverified. Page checksums need a VFS, which the driver lacks. |
 | A repair without a manifest | [Manifests, and the versions in a lost row's metadata](bugs/salvage-delivers-partial-transaction.md) | Both are built. A destroyed tombstone or metadata record leaves no trace, and nothing in a file says that an earlier release wrote its unsent commits. The experiment `withhold_without_manifests` fixes every case, but drops each intact single-row write after any damaged table. |
 | A missed promotion | Skip commits until the peer's log is read | Built. After a second demotion, the reader has no proof of its commit. |

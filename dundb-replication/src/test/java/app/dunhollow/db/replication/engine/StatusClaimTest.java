@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A confirmed write reaches the remaining members, and a caught-up device lacks none. */
 class StatusClaimTest {
@@ -186,16 +187,22 @@ class StatusClaimTest {
   }
 
   @Test
+  @ExpectedToFail("A host learns of a cut only after it has missed the other hosts' pings")
   void caughtUpJoinerHasEveryReplicatedWrite() {
-    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ false);
+    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ false, /* waits= */ false);
+  }
+
+  @Test
+  void caughtUpJoinerHasEveryReplicatedWriteAfterAWait() {
+    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ false, /* waits= */ true);
   }
 
   @Test
   void caughtUpJoinerHasEveryReplicatedWriteOnceItsHostHasNoticedTheCut() {
-    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ true);
+    assertCaughtUpJoinerHasReplicatedWrite(/* awaitDetection= */ true, /* waits= */ false);
   }
 
-  private void assertCaughtUpJoinerHasReplicatedWrite(boolean awaitDetection) {
+  private void assertCaughtUpJoinerHasReplicatedWrite(boolean awaitDetection, boolean waits) {
     TestGroup group = new TestGroup(3, 50);
     Invitation invitation = group.founder.createInvitation();
     group.waitUntilQuiet();
@@ -208,7 +215,7 @@ class StatusClaimTest {
     }
     group.founder.powerOff();
     TestMachine joiner = group.startJoin(invitation);
-    long exchange = awaitDetection ? 0 : joiner.replica.requestExchange(/* needsMajority= */ true);
+    long exchange = waits ? joiner.replica.requestExchange(/* needsMajority= */ true) : 0;
     group.assertWithin(TIMEOUT_MILLIS, () -> joiner.getStatus().isCaughtUpSince(exchange));
 
     assertThat(joiner.disk.getRows()).contains("row");
