@@ -77,8 +77,8 @@ public final class TestDisk implements GroupStore, ReplicatedState {
   /** Whether every checkpoint seems to equal the rows. */
   public boolean approvesCheckpoints;
 
-  /** How often a comparison has read the rows ahead, which only a background thread does. */
-  public int surveyCount;
+  /** Runs when the rows are compared with a snapshot and the later commits. */
+  public Runnable onDerivationCheck = () -> {};
 
   public boolean exceedsSnapshotLimit;
   public boolean acceptsInvalidSnapshots;
@@ -320,15 +320,11 @@ public final class TestDisk implements GroupStore, ReplicatedState {
         List<ByteString> chunks,
         BigInteger commitCount,
         Consumer<BiConsumer<MachineId, ByteString>> commits) {
+      onDerivationCheck.run();
       Set<String> knownRows = new TreeSet<>();
       chunks.forEach(chunk -> knownRows.add(chunk.toStringUtf8()));
       commits.accept((author, payload) -> knownRows.add(payload.toStringUtf8()));
       return knownRows.containsAll(pinnedRows);
-    }
-
-    @Override
-    public void surveyRows(ByteString header) {
-      surveyCount++;
     }
 
     @Override

@@ -142,6 +142,19 @@ class AtomicCatchUpTest extends VirtualGroupFixture {
     assertThat(holder.queryColumn(SELECT_ITEMS)).containsExactly("rent=acknowledged");
   }
 
+  @Test
+  void reloadDuringALargeMergeLeavesOneMerge() {
+    runUntilStaging();
+    AtomicInteger checkCount = new AtomicInteger();
+    writer.afterSnapshotCheckStart = checkCount::incrementAndGet;
+
+    writer.engine.getReplica().reload();
+    scheduler.advanceTime(120_000);
+
+    assertEqualFiles();
+    assertThat(checkCount).hasValue(1);
+  }
+
   /** Returns once the copy has some chunks. From then on, a merge in one task fails the test. */
   private void runUntilStaging() {
     writer.afterSnapshotStart = () -> fail("The snapshot is merged in one task");

@@ -51,12 +51,6 @@ public interface SnapshotSource extends AutoCloseable {
   }
 
   /**
-   * Does the part of {@link #isDerivableFrom} that reads every row and needs only {@code header},
-   * so that another thread can do it beforehand.
-   */
-  default void surveyRows(ByteString header) {}
-
-  /**
    * Starts a comparison with this state, which must stay open until its end. Returns null if these
    * tables cannot be compared, and so keep their whole log.
    */

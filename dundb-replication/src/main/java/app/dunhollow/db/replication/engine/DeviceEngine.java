@@ -270,6 +270,7 @@ final class DeviceEngine extends SyncEngine {
     }
     sharing.stop();
     maintenance.stop();
+    requireNonNull(getState().getApplier()).getSnapshotApplier().close();
   }
 
   private void enterPhase(GateRecord.Phase gatePhase) {

@@ -10,14 +10,11 @@ import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.EntryId;
 import app.dunhollow.db.replication.log.EntryItem;
-import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.proto.AncestorQuery;
 import app.dunhollow.db.replication.proto.LogPosition;
 import app.dunhollow.db.replication.proto.SyncMessage;
-import app.dunhollow.db.replication.snapshot.Manifest;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.Frontiers;
 import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.replication.store.CorruptRecordException;
@@ -27,8 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.LongStream;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +42,10 @@ public final class HiddenAncestors implements SyncComponent {
   private final EventLoop loop;
   private final SyncSessionTable sessions;
   private @Nullable Comparison lastComparison;
-  private @Nullable RowSurvey survey;
+  private @Nullable DerivationCheck runningCheck;
 
   /** The next caller gets it, and starts the repair. */
-  private @Nullable CorruptRecordException surveyFailure;
+  private @Nullable CorruptRecordException checkFailure;
 
   private List<AncestorQuery> queries = List.of();
   private long queryLogEnd;
@@ -68,8 +64,8 @@ public final class HiddenAncestors implements SyncComponent {
    * @return false while that is decided in the background; a pass follows its end
    */
   public boolean inferFromTables() {
-    CorruptRecordException failure = surveyFailure;
-    surveyFailure = null;
+    CorruptRecordException failure = checkFailure;
+    checkFailure = null;
     if (failure != null) {
       throw failure;
     }
@@ -77,39 +73,39 @@ public final class HiddenAncestors implements SyncComponent {
     if (comparison == null || comparison.equals(lastComparison)) {
       return true;
     }
-    if (survey != null) {
+    if (runningCheck != null) {
       return false;
     }
     StoredSnapshot snapshot = comparison.snapshot();
-    SymmetricKey key = state.getKeyRing().findKey(snapshot.getManifest().getKeyId());
-    LogPosition prefix = state.getLog().getPrefix();
-    ByteString header = key == null ? null : snapshot.listPlaintext(key).get(0);
-    SnapshotSource tables =
-        header == null ? null : requireNonNull(state.getApplier()).openSnapshot();
-    if (header == null
-        || tables == null
-        || snapshot.getManifest().getChunkCount() <= MAX_FOREGROUND_CHUNK_COUNT) {
-      try (SnapshotSource source = tables) {
-        finishComparison(comparison, source, prefix.getPosition());
-      }
+    DerivationCheck check = createCheck(comparison);
+    if (check == null) {
+      lastComparison = comparison;
+      return true;
+    }
+    if (snapshot.getManifest().getChunkCount() <= MAX_FOREGROUND_CHUNK_COUNT) {
+      check.run();
+      finishComparison(comparison, check);
       return true;
     }
     int epoch = state.getCheckpoints().getComparisonEpoch();
-    survey = new RowSurvey(tables);
-    survey.start(
-        header,
-        state.getMachine().environment().scheduler(),
+    LogPosition prefix = state.getLog().getPrefix();
+    // A replay or a truncation meanwhile would void the pinned tables.
+    BooleanSupplier isUnchanged =
+        () ->
+            epoch == state.getCheckpoints().getComparisonEpoch()
+                && state.getLog().hasPrefix(prefix)
+                && state.getSnapshots().getCurrent() == snapshot;
+    runningCheck = check;
+    check.runInBackground(
         loop,
-        source -> {
-          survey = null;
-          // A replay or a truncation meanwhile would void the pinned tables.
-          if (epoch == state.getCheckpoints().getComparisonEpoch()
-              && state.getLog().hasPrefix(prefix)
-              && comparison.equals(findComparison())) {
+        isUnchanged,
+        () -> {
+          runningCheck = null;
+          if (isUnchanged.getAsBoolean() && comparison.equals(findComparison())) {
             try {
-              finishComparison(comparison, source, prefix.getPosition());
+              finishComparison(comparison, check);
             } catch (CorruptRecordException e) {
-              surveyFailure = e;
+              checkFailure = e;
             }
           }
         });
@@ -126,13 +122,13 @@ public final class HiddenAncestors implements SyncComponent {
 
   /** Returns whether {@link #inferFromTables} awaits its background thread. */
   public boolean isInferring() {
-    return survey != null;
+    return runningCheck != null;
   }
 
   @Override
   public void close() {
-    if (survey != null) {
-      survey.close();
+    if (runningCheck != null) {
+      runningCheck.close();
     }
   }
 
@@ -163,14 +159,27 @@ public final class HiddenAncestors implements SyncComponent {
     return descendants.isEmpty() ? null : new Comparison(snapshot, descendants);
   }
 
-  /** {@code tables} hold the log up to {@code logEnd}, or are null if they cannot be read. */
-  private void finishComparison(
-      Comparison comparison, @Nullable SnapshotSource tables, long logEnd) {
+  /** Returns null if the snapshot or the tables cannot be read. */
+  private @Nullable DerivationCheck createCheck(Comparison comparison) {
+    StoredSnapshot snapshot = comparison.snapshot();
+    SymmetricKey key = state.getKeyRing().findKey(snapshot.getManifest().getKeyId());
+    if (key == null) {
+      return null;
+    }
+    List<ByteString> chunks = snapshot.listPlaintext(key);
+    Coverage coverage = SnapshotStore.computeCoverage(snapshot, state.getLog());
+    comparison.descendants().keySet().forEach(coverage::addEntry);
+    long firstPosition = coverage.extendPrefix(0, state.getLog().getEnd()) + 1;
+    SnapshotSource tables = requireNonNull(state.getApplier()).openSnapshot();
+    return tables == null
+        ? null
+        : new DerivationCheck(state, tables, snapshot, chunks, coverage, firstPosition);
+  }
+
+  private void finishComparison(Comparison comparison, DerivationCheck check) {
     StoredSnapshot snapshot = comparison.snapshot();
     Set<EntryId> tips = comparison.descendants().keySet();
-    Coverage coverage = SnapshotStore.computeCoverage(snapshot, state.getLog());
-    tips.forEach(coverage::addEntry);
-    if (tables != null && areTablesDerivable(tables, logEnd, snapshot, coverage)) {
+    if (check.isDerivable()) {
       comparison.descendants().forEach(state.getLog()::linkHiddenAncestor);
       state.getCheckpoints().repeatComparisons(id -> coversUncomparedTip(id, snapshot, tips));
     }
@@ -310,37 +319,5 @@ public final class HiddenAncestors implements SyncComponent {
     Coverage coverage = new Coverage(state.getAncestry());
     coverage.addEntry(id);
     return coverage;
-  }
-
-  /** Returns whether {@code snapshot} and the commits outside {@code coverage} yield the tables. */
-  private boolean areTablesDerivable(
-      SnapshotSource tables, long logEnd, StoredSnapshot snapshot, Coverage coverage) {
-    EntryLog log = state.getLog();
-    Manifest manifest = snapshot.getManifest();
-    SymmetricKey snapshotKey = state.getKeyRing().findKey(manifest.getKeyId());
-    return snapshotKey != null
-        && tables.isDerivableFrom(
-            snapshot.listPlaintext(snapshotKey),
-            Frontiers.countCommits(manifest.getFrontier()),
-            visitor ->
-                LongStream.rangeClosed(coverage.extendPrefix(0, logEnd) + 1, logEnd)
-                    .mapToObj(log::getItem)
-                    .filter(item -> item instanceof EntryItem && !coverage.containsItem(item))
-                    .map(item -> ((EntryItem) item).parseEntry(state.getGroupId()))
-                    .filter(entry -> !entry.isControl())
-                    .forEach(
-                        entry ->
-                            visitor.accept(
-                                entry.getAuthor(),
-                                decrypt(
-                                    entry.getKeyId(),
-                                    key -> state.getParts().decryptPayload(entry, key)))));
-  }
-
-  private ByteString decrypt(
-      ByteString keyId, Function<SymmetricKey, @Nullable ByteString> decryption) {
-    SymmetricKey key = state.getKeyRing().findKey(keyId);
-    ByteString plaintext = key == null ? null : decryption.apply(key);
-    return plaintext == null ? ByteString.EMPTY : plaintext;
   }
 }

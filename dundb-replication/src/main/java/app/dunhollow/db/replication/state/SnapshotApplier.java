@@ -51,6 +51,8 @@ public final class SnapshotApplier {
   private final SnapshotVerification.StagingQueue stagingQueue =
       new SnapshotVerification.StagingQueue();
 
+  private boolean closed;
+
   SnapshotApplier(SnapshotStore snapshots, ReplicatedState tables, Scheduler scheduler) {
     this.snapshots = snapshots;
     this.tables = tables;
@@ -141,9 +143,20 @@ public final class SnapshotApplier {
               header -> tables.beginSnapshotCheck(header, countCommits(snapshot)),
               trackCommits,
               stagingQueue,
-              step -> scheduler.execute(() -> executor.execute(step)),
+              step -> scheduler.execute(() -> executor.execute(() -> runUnlessClosed(step))),
               this::runListeners)
           .run();
+    }
+  }
+
+  /** Ends the verifications, whose log a reload has replaced. */
+  public void close() {
+    closed = true;
+  }
+
+  private void runUnlessClosed(Runnable step) {
+    if (!closed) {
+      step.run();
     }
   }
 

@@ -130,10 +130,18 @@ class CompactionTest {
     group.assertWithin(
         60_000, () -> group.hosts.stream().allMatch(host -> countCommits(host) == 0));
 
+    List<Boolean> wasExecutorFree = new ArrayList<>();
+    member.disk.onDerivationCheck =
+        () -> {
+          wasExecutorFree.add(member.replica.getExecutor().tryAcquire());
+          if (wasExecutorFree.get(wasExecutorFree.size() - 1)) {
+            member.replica.getExecutor().release();
+          }
+        };
     member.start();
 
     group.assertWithin(60_000, () -> countCommits(member) == 0);
-    assertThat(member.disk.surveyCount).isOne();
+    assertThat(wasExecutorFree).containsExactly(true);
     assertThat(member.disk.getRows()).isEqualTo(founder.disk.getRows());
   }
 

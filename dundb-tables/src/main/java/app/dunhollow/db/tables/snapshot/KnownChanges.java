@@ -42,32 +42,22 @@ final class KnownChanges {
     this.sink = sink;
   }
 
-  /** The digests of the stored rows over the chunks of the snapshot with {@code header}. */
-  record Survey(
-      TableStore store, ByteString header, List<ByteString> tableIds, ChunkSurvey chunks) {}
-
-  /** Reads the metadata of every row. Throws if the tables are damaged. */
-  static Survey surveyRows(TableStore store, ByteString header) {
-    ChunkLayout layout = ChunkLayout.parseOrEmpty(header);
-    List<ByteString> tableIds = layout.listTableIds(store);
-    return new Survey(
-        store, header, tableIds, new ChunkSurvey(store, layout, tableIds, timestamp -> {}));
-  }
-
   /** See {@link SnapshotEncoder#isDerivableFrom}. Throws if the tables are damaged. */
   static boolean containsAll(
-      Survey rows,
+      TableStore store,
       List<ByteString> chunks,
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
     LongStream.Builder hashes = LongStream.builder();
     KnownChanges known = new KnownChanges(hashes);
-    TableStore store = rows.store();
-    ChunkSurvey survey = rows.chunks();
+    ByteString header = chunks.get(0);
+    ChunkLayout layout = ChunkLayout.parseOrEmpty(header);
+    List<ByteString> tableIds = layout.listTableIds(store);
+    ChunkSurvey survey = new ChunkSurvey(store, layout, tableIds, timestamp -> {});
     BitSet equalChunks = survey.findEqualChunks();
     try {
       InstallProgress.Builder progress = InstallProgress.newBuilder();
-      SnapshotVerifier verifier = new SnapshotVerifier(store, rows.header(), commitCount, progress);
+      SnapshotVerifier verifier = new SnapshotVerifier(store, header, commitCount, progress);
       verifier.getSchemaChanges().forEach(known::addSchemaChange);
       for (int index = 1; index < chunks.size(); index++) {
         if (equalChunks.get(index)) {
@@ -88,7 +78,7 @@ final class KnownChanges {
             hash -> contained.compareAndSet(true, Arrays.binarySearch(sortedHashes, hash) >= 0));
     store.getCatalog().getChanges().forEach(stored::addSchemaChange);
     for (int index = 0; index < survey.getSequenceCount(); index++) {
-      ByteString tableId = rows.tableIds().get(ChunkLayout.toTableIndex(index));
+      ByteString tableId = tableIds.get(ChunkLayout.toTableIndex(index));
       survey.scanRows(
           index,
           chunkIndex -> !equalChunks.get(chunkIndex),

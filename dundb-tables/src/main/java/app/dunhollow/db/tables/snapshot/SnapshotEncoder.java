@@ -30,7 +30,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the pinned state of a group's tables, as docs/format-snapshot.md specifies. It throws
@@ -53,7 +52,6 @@ public final class SnapshotEncoder implements SnapshotSource {
   private final ReaderPool.PinnedReader reader;
   private final int chunkValueBytes;
   private final Map<ByteString, TableManifest> manifests = new HashMap<>();
-  private KnownChanges.@Nullable Survey survey;
 
   /**
    * Takes ownership of {@code reader}. A chunk ends once its values reach {@code chunkValueBytes}.
@@ -143,15 +141,8 @@ public final class SnapshotEncoder implements SnapshotSource {
       List<ByteString> chunks,
       BigInteger commitCount,
       Consumer<BiConsumer<MachineId, ByteString>> commits) {
-    surveyRows(chunks.get(0));
-    return KnownChanges.containsAll(requireNonNull(survey), chunks, commitCount, commits);
-  }
-
-  @Override
-  public void surveyRows(ByteString header) {
-    if (survey == null || !survey.header().equals(header)) {
-      survey = KnownChanges.surveyRows(new TableStore(groupId, reader.connection()), header);
-    }
+    TableStore store = new TableStore(groupId, reader.connection());
+    return KnownChanges.containsAll(store, chunks, commitCount, commits);
   }
 
   @Override
