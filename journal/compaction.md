@@ -102,7 +102,6 @@ obsolete files, which RocksDB now leaves to a background thread; that was not me
 - An update that is later than its row's concurrent deletion stays in the tombstone, with its key. [Other keys are hashed](hashed-keys.md).
 - A returning device applies the hashed keys of a snapshot one by one, at about 40 µs each. Batches would shorten that wait.
 - A removed device counts its unsent notices as writes, so `forget(false)` can refuse. Only a demoted one discards them.
-- Without hosts, the most senior admin's certificate is no proof if another device of that admin has meanwhile removed the certifier and demoted the other holders. Their checkpoint should then be delivered after a promotion, which is not tested.
 - A refilled host gets no packed ids, and copies a compacted group by a session instead of in bulk.
 - A device's rewrite of its file blocks its writes.
 - The simulator runs about one seed per second on five threads. Its profile is flat: 17% for the rewrites of the devices' files, and no other part above 10%.

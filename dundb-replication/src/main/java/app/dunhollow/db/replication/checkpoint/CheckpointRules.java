@@ -19,6 +19,7 @@ import app.dunhollow.db.replication.state.LogApplier;
 import app.dunhollow.db.replication.state.ReplicaState;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -182,22 +183,30 @@ final class CheckpointRules {
   }
 
   /**
-   * Returns whether no machine is known to hold the commits of {@code pending} that can always pass
-   * them on. Without hosts, any other writer can have been demoted unseen, and could then forward
+   * Returns whether a device of the most senior admin may lack the commits of {@code pending}.
+   * Without hosts, it can have demoted or removed every holder unseen, and a reader can forward
    * commits, but no checkpoint.
    */
   boolean awaitsSeniorAdmin(PendingCheckpoint pending) {
-    return state.getMembership().getHosts().isEmpty()
-        && !isSeniorAdmin(pending.getBuilder())
-        && pending.getCertifiersList().stream().noneMatch(this::isSeniorAdmin);
+    Membership membership = state.getMembership();
+    return membership.getHosts().isEmpty()
+        && (!isSignedBySeniorAdmin(pending)
+            || (pending.getAwaitedDevicesCount() > 0
+                && !Collections.disjoint(
+                    pending.getAwaitedDevicesList(),
+                    CheckpointStore.listSeniorOriginalKeys(membership))));
   }
 
-  boolean isSeniorAdmin(ByteString device) {
-    readMembership();
-    if (seniorDevices == null) {
-      seniorDevices = CheckpointStore.listSeniorDevices(state.getMembership());
-    }
-    return seniorDevices.contains(new MachineId(device));
+  /** Returns whether {@link #awaitsSeniorAdmin} needs a certificate of this device. */
+  boolean awaitsOwnCertificate(PendingCheckpoint pending) {
+    Membership membership = state.getMembership();
+    ByteString self = state.getSelf().bytes();
+    return membership.getHosts().isEmpty()
+        && isSeniorAdmin(self)
+        && (!isSignedBySeniorAdmin(pending)
+            || pending
+                .getAwaitedDevicesList()
+                .contains(CheckpointStore.findOriginalKey(membership, self)));
   }
 
   /**
@@ -218,6 +227,19 @@ final class CheckpointRules {
    */
   long getAgeMillis(PendingCheckpoint pending) {
     return Math.abs(getWallMillis() - pending.getReceivedAtMillis());
+  }
+
+  private boolean isSignedBySeniorAdmin(PendingCheckpoint pending) {
+    return isSeniorAdmin(pending.getBuilder())
+        || pending.getCertifiersList().stream().anyMatch(this::isSeniorAdmin);
+  }
+
+  private boolean isSeniorAdmin(ByteString device) {
+    readMembership();
+    if (seniorDevices == null) {
+      seniorDevices = CheckpointStore.listSeniorDevices(state.getMembership());
+    }
+    return seniorDevices.contains(new MachineId(device));
   }
 
   private boolean isAlone() {

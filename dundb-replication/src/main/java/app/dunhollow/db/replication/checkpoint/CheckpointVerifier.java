@@ -167,9 +167,7 @@ final class CheckpointVerifier {
     majorityTimes.keySet().removeIf(id -> state.getCheckpoints().findPending(id) == null);
     for (PendingCheckpoint pending : state.getCheckpoints().listPending()) {
       ByteString id = CheckpointStore.getId(pending);
-      boolean needed =
-          !rules.isCertified(pending)
-              || (rules.awaitsSeniorAdmin(pending) && rules.isSeniorAdmin(state.getSelf().bytes()));
+      boolean needed = !rules.isCertified(pending) || rules.awaitsOwnCertificate(pending);
       StoredSnapshot snapshot = needed ? rules.findAccepted(pending) : null;
       if (snapshot != null
           && rules.canWriteNotice()

@@ -137,6 +137,19 @@ public final class KeyLinks {
                     && membership.getResolution().isActive(link.getKey()));
   }
 
+  /** Returns the key from which restores have led to {@code device}, or else {@code device}. */
+  public MachineId findOriginalKey(MachineId device) {
+    MachineId original = device;
+    for (DeviceGrant grant : graph.getGrants(device)) {
+      for (DeviceGrant old = graph.oldGrantsByLinkedGrant.get(grant);
+          old != null;
+          old = graph.oldGrantsByLinkedGrant.get(old)) {
+        original = old.device;
+      }
+    }
+    return original;
+  }
+
   public boolean isUnconfirmed(MachineId device) {
     return findUnconfirmedGrant(device) != null;
   }

@@ -4,6 +4,7 @@ import app.dunhollow.db.core.crypto.Hashes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.core.runtime.Clock;
 import app.dunhollow.db.replication.log.Entry;
+import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.CheckpointNotice;
 import app.dunhollow.db.replication.proto.CheckpointState;
@@ -95,6 +96,20 @@ public final class CheckpointStore {
         .collect(Collectors.toList());
   }
 
+  /** Returns the confirmed ones of those devices, each by {@link #findOriginalKey}. */
+  public static List<ByteString> listSeniorOriginalKeys(Membership membership) {
+    return listSeniorDevices(membership).stream()
+        .filter(device -> !membership.isUnconfirmed(device))
+        .map(device -> findOriginalKey(membership, device.bytes()))
+        .distinct()
+        .collect(Collectors.toList());
+  }
+
+  /** A restored device stands for its original, which is usually lost. */
+  public static ByteString findOriginalKey(Membership membership, ByteString device) {
+    return new KeyLinks(membership).findOriginalKey(new MachineId(device)).bytes();
+  }
+
   /** Returns whether this machine must keep the snapshot {@code snapshotId}. */
   public boolean needsSnapshot(ByteString snapshotId) {
     PendingCheckpoint pending = findPending(snapshotId);
@@ -172,7 +187,7 @@ public final class CheckpointStore {
     ByteString id = notice.getSnapshotId();
     ByteString author = entry.getAuthor().bytes();
     switch (notice.getKind()) {
-      case PROPOSAL -> addProposal(author, notice);
+      case PROPOSAL -> addProposal(author, notice, membership);
       case CERTIFICATE ->
           updatePending(id, pending -> addCertificate(pending, author, notice, membership));
       case OBJECTION -> removePending(pending -> getId(pending).equals(id));
@@ -199,10 +214,13 @@ public final class CheckpointStore {
               .orElse(certifiers.get(0)));
     }
     pending.clearCertifiers().addAllCertifiers(certifiers);
+    List<ByteString> awaited = new ArrayList<>(pending.getAwaitedDevicesList());
+    awaited.remove(findOriginalKey(membership, author));
+    pending.clearAwaitedDevices().addAllAwaitedDevices(awaited);
     return pending.setStoredByHosts(pending.getStoredByHosts() || notice.getStoredByHosts());
   }
 
-  private void addProposal(ByteString builder, CheckpointNotice notice) {
+  private void addProposal(ByteString builder, CheckpointNotice notice, Membership membership) {
     if (notice.getSnapshotId().size() != Hashes.LENGTH
         || notice.getAttachmentsCount() > MAX_ATTACHMENT_COUNT
         || findPending(notice.getSnapshotId()) != null) {
@@ -210,14 +228,12 @@ public final class CheckpointStore {
     }
     List<PendingCheckpoint> all = new ArrayList<>(listPending());
     if (all.size() == MAX_PENDING_COUNT) {
-      // The oldest usable, certified ones stay, so that no rate of proposals prevents an erasure.
-      all.remove(
-          Stream.concat(
-                  all.stream()
-                      .filter(pending -> pending.getReview() == PendingCheckpoint.Review.UNUSABLE),
-                  all.stream().filter(pending -> pending.getCertifiersCount() == 0))
-              .findFirst()
-              .orElse(all.get(all.size() - 1)));
+      all.remove(selectReplaced(all));
+    }
+    List<ByteString> awaited = new ArrayList<>();
+    if (membership.getHosts().isEmpty()) {
+      awaited.addAll(listSeniorOriginalKeys(membership));
+      awaited.remove(findOriginalKey(membership, builder));
     }
     // Copying the known fields bounds the size of the record.
     all.add(
@@ -231,6 +247,7 @@ public final class CheckpointStore {
                     .addAllAttachments(notice.getAttachmentsList())
                     .setOmitsAttachments(notice.getOmitsAttachments()))
             .setBuilder(builder)
+            .addAllAwaitedDevices(awaited)
             .setReceivedAtMillis(clock.getWallMillis())
             .build());
     saveRecord(
@@ -238,6 +255,26 @@ public final class CheckpointStore {
             .clearPending()
             .addAllPending(all)
             .setPeriodStartMillis(clock.getWallMillis()));
+  }
+
+  /**
+   * The oldest usable, certified ones stay, so that no rate of proposals prevents an erasure. One
+   * that awaits a device goes if a later one does not, because that device may have skipped it.
+   */
+  private static PendingCheckpoint selectReplaced(List<PendingCheckpoint> all) {
+    int heldIndex = all.size() - 1;
+    while (heldIndex > 0 && all.get(heldIndex).getAwaitedDevicesCount() > 0) {
+      heldIndex--;
+    }
+    return Stream.of(
+            all.stream()
+                .filter(pending -> pending.getReview() == PendingCheckpoint.Review.UNUSABLE),
+            all.stream().filter(pending -> pending.getCertifiersCount() == 0),
+            all.subList(0, heldIndex).stream()
+                .filter(pending -> pending.getAwaitedDevicesCount() > 0))
+        .flatMap(candidates -> candidates)
+        .findFirst()
+        .orElse(all.get(all.size() - 1));
   }
 
   private void savePending(List<PendingCheckpoint> all) {

@@ -11,6 +11,7 @@ import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.feature.FeatureSet;
+import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
 import app.dunhollow.db.replication.log.Entry;
@@ -38,6 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class CompactionTest {
 
   private static final long RETENTION_MILLIS = 600_000;
+
+  private static final InvitationOptions LINK = new InvitationOptions(Role.ADMIN, 600_000, 0, true);
 
   private TestGroup group;
   private TestMachine founder;
@@ -277,6 +280,84 @@ class CompactionTest {
   }
 
   @Test
+  void keepsTheCommitsThatASecondDeviceOfTheSeniorAdminLacks() {
+    startGroup(0);
+    TestMachine laptop = linkDevice(founder);
+    TestMachine holder = group.addMember();
+    group.waitUntilQuiet();
+    group.partition(List.of(laptop), List.of(founder, member, holder));
+    laptop.changeRole(holder, Role.READER);
+    laptop.removeDevice(founder);
+    writeOnlyCopy(holder);
+
+    group.scheduler.advanceTime(4 * RETENTION_MILLIS);
+    group.network.healAllLinks();
+
+    group.assertWithin(600_000, () -> laptop.disk.getRows().contains("only copy"));
+  }
+
+  @Test
+  void promotedHolderDeliversItsCheckpointToASeniorDeviceThatItDidNotKnow() {
+    startGroup(0);
+    TestMachine holder = group.addMember();
+    TestMachine tablet = linkDevice(founder);
+    TestMachine laptop = group.startDevice();
+    List<TestMachine> holders = List.of(founder, member, holder);
+    group.partition(List.of(tablet, laptop), holders);
+    laptop.replica.join(tablet.createInvitation(LINK));
+    group.assertWithin(60_000, laptop::isWritable);
+    group.network.isolateMachine(laptop.transport);
+    laptop.changeRole(holder, Role.READER);
+    laptop.removeDevice(founder);
+    writeOnlyCopy(holder);
+    group.scheduler.advanceTime(RETENTION_MILLIS);
+    holders.forEach(each -> group.network.healLinks(each.transport, tablet.transport));
+    group.scheduler.advanceTime(RETENTION_MILLIS);
+    List.of(founder, tablet).forEach(TestMachine::powerOff);
+    group.network.healAllLinks();
+    group.scheduler.advanceTime(60_000);
+    assertThat(laptop.disk.getRows()).doesNotContain("only copy");
+    assertThat(hasErased(holder)).isTrue();
+
+    laptop.changeRole(holder, Role.WRITER);
+
+    group.assertWithin(60_000, () -> laptop.disk.getRows().contains("only copy"));
+  }
+
+  @Test
+  void erasesWithoutHostsOnceEachDeviceOfTheSeniorAdminHasTheCheckpointOrIsRemoved() {
+    startGroup(0);
+    TestMachine laptop = linkDevice(founder);
+    TestMachine tablet = linkDevice(founder);
+    laptop.powerOff();
+    tablet.powerOff();
+    founder.replica.purge();
+    founder.replica.flush();
+    group.scheduler.advanceTime(60_000);
+    laptop.start();
+    group.scheduler.advanceTime(60_000);
+    assertThat(List.of(founder, member, laptop)).noneMatch(CompactionTest::hasErased);
+
+    founder.removeDevice(tablet);
+
+    group.assertWithin(
+        10_000,
+        () -> Stream.of(founder, member, laptop).allMatch(machine -> countCommits(machine) == 0));
+  }
+
+  @Test
+  void restoredDeviceOfTheSeniorAdminCertifiesForItsLostOriginal() {
+    startGroup(0);
+    TestMachine laptop = linkDevice(founder);
+    laptop.powerOff();
+    group.startRestored(laptop, laptop.disk);
+    group.waitUntilQuiet();
+    assertThat(founder.replica.getMembership().getMembers().get(0).devices()).hasSize(3);
+
+    purge();
+  }
+
+  @Test
   void erasesWithoutHostsOnlyOnceTheMostSeniorAdminHasTheCheckpoint() {
     startGroup(0);
     List<TestMachine> writers = new ArrayList<>(List.of(member));
@@ -425,6 +506,20 @@ class CompactionTest {
     group.assertWithin(30_000, () -> member.getStatus().replicated());
     member.powerOff();
     return junior;
+  }
+
+  private TestMachine linkDevice(TestMachine present) {
+    TestMachine linked = group.startJoin(present.createInvitation(LINK));
+    group.waitUntilQuiet();
+    assertThat(linked.isWritable()).isTrue();
+    return linked;
+  }
+
+  /** Its author is lost afterwards. */
+  private void writeOnlyCopy(TestMachine holder) {
+    member.writeRow("only copy");
+    group.assertWithin(30_000, () -> holder.disk.getRows().contains("only copy"));
+    member.powerOff();
   }
 
   private void connectOnly(TestMachine first, TestMachine second) {
