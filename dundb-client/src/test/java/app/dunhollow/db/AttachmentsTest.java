@@ -4,6 +4,7 @@ import static app.dunhollow.db.TestDevices.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import app.dunhollow.db.core.files.Directories;
 import app.dunhollow.db.error.ConstraintViolationException;
 import app.dunhollow.db.error.ErrorCode;
 import app.dunhollow.db.error.InvalidRequestException;
@@ -16,6 +17,7 @@ import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -113,6 +115,47 @@ class AttachmentsTest {
     founder.removeMember(holder.getStatus().memberId());
     assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
     assertThat(next.getAttachments().getStatus(reference).localBytes()).isEqualTo(PHOTO.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"founder", "holder"})
+  void deviceThatHasLostItsFilesGetsAnotherCopy(String name) throws Exception {
+    devices.joinGroup("holder", founder.createInvitation());
+    String reference = addPhoto(founder, PHOTO);
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    devices.getDevice(name).close();
+    Directories.deleteTree(devices.getDirectory(name).resolve("attachments"));
+
+    waitUntilStored(devices.restartDevice(name), reference);
+  }
+
+  @Test
+  void holderThatIsAbsentForAMonthIsReplaced() throws Exception {
+    devices.joinGroup("holder", founder.createInvitation());
+    String reference = addPhoto(founder, PHOTO);
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    devices.getDevice("holder").close();
+    for (Path file : listFiles()) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(31))));
+    }
+
+    waitUntilStored(devices.joinGroup("next", founder.createInvitation()), reference);
+  }
+
+  @Test
+  void deviceThatOnlyCopiesAReferenceIsNoHolder() throws Exception {
+    String holderId =
+        devices.joinGroup("holder", founder.createInvitation()).getStatus().memberId();
+    String reference = addPhoto(founder, PHOTO);
+    assertThat(founder.whenReplicated()).succeedsWithin(TIMEOUT);
+    devices.getDevice("holder").close();
+    Group copier = devices.joinGroup("copier", founder.createInvitation());
+    assertThat(copier.execute("INSERT INTO photos VALUES ('copy', ?)", reference).whenReplicated())
+        .succeedsWithin(TIMEOUT);
+
+    founder.removeMember(holderId);
+
+    waitUntilStored(copier, reference);
   }
 
   @Test
@@ -324,6 +367,14 @@ class AttachmentsTest {
       Thread.sleep(20);
       erasedBefore = group.getStorage().erasedBefore();
     } while (erasedBefore == null || !erasedBefore.isAfter(start));
+  }
+
+  private static void waitUntilStored(Group group, String reference) throws InterruptedException {
+    Instant deadline = Instant.now().plus(TIMEOUT);
+    while (group.getAttachments().getStatus(reference).localBytes() < PHOTO.length) {
+      assertThat(Instant.now()).isBefore(deadline);
+      Thread.sleep(20);
+    }
   }
 
   private List<Path> listFiles() throws IOException {

@@ -7,6 +7,7 @@ import app.dunhollow.db.AccountState;
 import app.dunhollow.db.AccountStatus;
 import app.dunhollow.db.Device;
 import app.dunhollow.db.DeviceBuilder;
+import app.dunhollow.db.FleetIssuer;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.GroupStatus;
@@ -20,8 +21,11 @@ import app.dunhollow.db.error.PermissionDeniedException;
 import app.dunhollow.db.internal.files.DeviceKeys;
 import app.dunhollow.db.replication.invitation.AccountInvitations;
 import app.dunhollow.db.rig.cluster.Tasks;
+import app.dunhollow.db.server.fleet.FleetFiles;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -34,6 +38,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import javax.crypto.Cipher;
@@ -416,6 +421,39 @@ class AccountRemovalTest extends AccountFleet {
     removed.getAccount().awaitSynced(TIMEOUT);
 
     assertThat(readNotes(removed.getGroup(home.getId()))).containsExactly("unsent");
+  }
+
+  @Test
+  void removedDeviceKeepsAGroupWithItsUnsentAttachment() throws Exception {
+    Device phone = openDevice("phone");
+    phone.getAccount().create();
+    Group home = phone.createGroup("Home", SCHEMA);
+    writeNote(phone.createGroup("Crew", SCHEMA), "first");
+    // The quota admits the row, but not its attachment.
+    home.changeFleet(
+        new FleetIssuer(FleetFiles.readCredential(Path.of(fleet.getClientFile())).encode())
+            .authorizeGroup(home.getId(), 500_000));
+    Device laptop = linkDevice("laptop", phone);
+    Group removed = laptop.getGroup(home.getId());
+    waitUntil(() -> Objects.equals(removed.getStatus().featureLevel(), 2));
+    String reference =
+        removed.getAttachments().addAttachment(new ByteArrayInputStream(new byte[600_000]));
+    removed.execute("INSERT INTO notes VALUES (?)", reference);
+    waitUntil(() -> readNotes(home).contains(reference));
+
+    phone.getAccount().removeDevice(laptop.getId());
+    waitUntil(() -> laptop.getGroups().size() < 2);
+    laptop.getAccount().awaitSynced(TIMEOUT);
+
+    assertThat(listGroupIds(laptop)).containsExactly(home.getId());
+    waitUntil(() -> removed.getStatus().state() == GroupState.REMOVED);
+    laptop.close();
+    Device restarted = openDevice("laptop");
+    restarted.getAccount().awaitSynced(TIMEOUT);
+    try (InputStream content =
+        restarted.getGroup(home.getId()).getAttachments().openAttachment(reference)) {
+      assertThat(content.readAllBytes()).hasSize(600_000);
+    }
   }
 
   @Test

@@ -406,10 +406,17 @@ final class DefaultGroup implements Group {
     if (fleet == null) {
       throw new InvalidRequestException("credential is null, and this device has no fleet");
     }
-    runMembership(
-        membership ->
-            membership.editMembership(
-                editor -> Arguments.parseArgument("fleet", () -> editor.createFleetChange(fleet))));
+    holder.run(
+        engine ->
+            engine
+                .getMembership()
+                .editMembership(
+                    editor -> {
+                      ByteString record =
+                          Arguments.parseArgument("fleet", () -> editor.createFleetChange(fleet));
+                      engine.getAttachments().prepareFleetChange(fleet);
+                      return record;
+                    }));
   }
 
   @Override

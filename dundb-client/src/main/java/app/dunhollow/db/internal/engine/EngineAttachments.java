@@ -16,6 +16,8 @@ import app.dunhollow.db.replication.attachment.AttachmentCache;
 import app.dunhollow.db.replication.attachment.GroupAttachments;
 import app.dunhollow.db.replication.attachment.GroupView;
 import app.dunhollow.db.replication.engine.Replica;
+import app.dunhollow.db.replication.fleet.FleetCredential;
+import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.proto.AttachmentMessage;
 import app.dunhollow.db.replication.state.ReplicaState;
 import app.dunhollow.db.tables.AttachmentValues;
@@ -47,6 +49,9 @@ public final class EngineAttachments implements GroupAttachments.Owner {
 
   private long replicatedPosition;
   private boolean deletedByOperator;
+
+  /** Whether this device has changed the fleet, and has not yet caught up with the new hosts. */
+  private volatile boolean moving;
 
   /** The result of {@link #listReferencedIds}, until a row changes. */
   private final AtomicReference<@Nullable Object> referencedIds = new AtomicReference<>();
@@ -98,6 +103,19 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     return getActive().addAttachment(content, machine.environment().random());
   }
 
+  /**
+   * Makes {@link #isReplicated} cover the attachments of all rows, which only the previous hosts
+   * may have. Call it on the group's executor, before the record of a change to {@code fleet}.
+   */
+  public void prepareFleetChange(FleetCredential fleet) {
+    GroupHosting hosting = engine.getReplica().getMembership().getHosting();
+    if (hosting != null
+        && !hosting.getHostList().getOperator().equals(fleet.getHostList().getOperator())) {
+      trackReferences();
+      moving = true;
+    }
+  }
+
   /** Returns the listener of an attachment stream. It lists the group's directory. */
   public StreamListener acceptStream(PeerStream stream, AttachmentMessage opening) {
     return getActive().acceptStream(stream, opening);
@@ -105,7 +123,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
 
   public boolean isReplicated() {
     GroupAttachments present = attachments;
-    return present == null || present.isReplicated();
+    return !moving && (present == null || present.isReplicated());
   }
 
   public boolean areReplicated(Collection<AttachmentId> ids) {
@@ -121,11 +139,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     Object token = new Object();
     referencedIds.set(token);
     try {
-      Set<AttachmentId> ids = new HashSet<>();
-      engine
-          .getDatabase()
-          .readCommitted(AttachmentValues::listReferences)
-          .forEach(reference -> ids.add(reference.id()));
+      Set<AttachmentId> ids = readReferencedIds();
       referencedIds.compareAndSet(token, new ReferencedIds(ids));
       return ids;
     } catch (DunDbException e) {
@@ -161,7 +175,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
 
   boolean isIdle() {
     GroupAttachments present = attachments;
-    return present == null || present.isIdle();
+    return !moving && (present == null || present.isIdle());
   }
 
   /**
@@ -177,8 +191,11 @@ public final class EngineAttachments implements GroupAttachments.Owner {
 
   /** Call on the group's executor after each pass of the replica. */
   void updateView() {
-    GroupAttachments present = attachments;
     Replica replica = engine.getReplica();
+    if (moving && replica.getStatus().replicated() && replica.getStatus().caughtUp()) {
+      finishMove();
+    }
+    GroupAttachments present = attachments;
     if (present == null || !replica.getState().hasFounding()) {
       return;
     }
@@ -208,7 +225,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
         status.lastError() != null
             && status.lastError().code().equals(ReplicaError.DELETED_BY_OPERATOR_CODE);
     if (deleted && !deletedByOperator) {
-      present.forgetFleets();
+      present.handleHostErasure();
     }
     deletedByOperator = deleted;
   }
@@ -227,6 +244,34 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     if (present != null) {
       present.close();
     }
+  }
+
+  /** The new hosts have brought the rows that this device lacked at its change of the fleet. */
+  private void finishMove() {
+    try {
+      trackReferences();
+    } catch (DunDbException e) {
+      // The file awaits its repair, or the disk is full. The next pass tries again.
+      return;
+    }
+    moving = false;
+    onStatusChanged.run();
+  }
+
+  private void trackReferences() {
+    Set<AttachmentId> ids = readReferencedIds();
+    if (!ids.isEmpty()) {
+      getActive().trackAttachments(ids);
+    }
+  }
+
+  private Set<AttachmentId> readReferencedIds() {
+    Set<AttachmentId> ids = new HashSet<>();
+    engine
+        .getDatabase()
+        .readCommitted(AttachmentValues::listReferences)
+        .forEach(reference -> ids.add(reference.id()));
+    return ids;
   }
 
   private synchronized GroupAttachments activate() {

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -141,18 +142,27 @@ final class AttachmentRepair {
     }
   }
 
-  /** Sends the group's attachments to those of its present hosts that belong to another fleet. */
-  void syncWithRecordedHosts(GroupId groupId) {
+  /**
+   * Sends the attachments of each group to those of its present hosts that belong to another fleet.
+   * It reads the records of one group at a time.
+   */
+  void syncWithRecordedHosts(Iterator<GroupId> groupIds) {
+    if (!groupIds.hasNext()) {
+      return;
+    }
+    GroupId groupId = groupIds.next();
     service
         .getGroups()
         .checkAccess(
             groupId,
             service.getSelf(),
             false,
-            access ->
-                access.hosts().stream()
-                    .filter(host -> !getHostList().containsHost(host.id()))
-                    .forEach(host -> requestSync(groupId, host)));
+            access -> {
+              access.hosts().stream()
+                  .filter(host -> !getHostList().containsHost(host.id()))
+                  .forEach(host -> requestSync(groupId, host));
+              executor.execute(() -> syncWithRecordedHosts(groupIds));
+            });
   }
 
   /** Schedules {@link HostedAttachments#updateBucket}, until it leaves no work. */

@@ -57,7 +57,7 @@ final class AttachmentScrubber {
     }
     ids.clear();
     segmentIndex = 0;
-    service.getRepair().syncWithRecordedHosts(groupId);
+    service.getRepair().syncWithRecordedHosts(List.of(groupId).iterator());
     service.runInGroup(
         groupId,
         group -> {

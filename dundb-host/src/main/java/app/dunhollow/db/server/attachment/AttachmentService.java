@@ -23,6 +23,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,6 +85,8 @@ public final class AttachmentService implements MeterBinder {
   /** Starts the comparison with the other hosts, and the scrubbing. */
   public void startMaintenance() {
     repair.startAudits();
+    // The previous process may have been sending a group to another fleet.
+    scheduler.execute(() -> repair.syncWithRecordedHosts(disk.listGroups().iterator()));
     new AttachmentScrubber(this, scheduler).scheduleFirstPass();
   }
 
@@ -103,12 +106,10 @@ public final class AttachmentService implements MeterBinder {
         && opening.hasDigests()
         && groups.getHostList().containsHost(stream.getPeer())) {
       repair.answerDigests(stream, opening.getDigests());
+    } else if (opening != null && opening.hasUptimeMillis()) {
+      AttachmentChannel.sendUptime(
+          stream, machine.environment().clock().getMonotonicMillis() - startMillis);
     } else {
-      if (opening != null && opening.hasUptimeMillis()) {
-        long uptimeMillis = machine.environment().clock().getMonotonicMillis() - startMillis;
-        stream.sendMessage(
-            AttachmentMessage.newBuilder().setUptimeMillis(uptimeMillis).build().toByteString());
-      }
       stream.close();
     }
     return Channel.createIgnoringListener();
@@ -146,7 +147,7 @@ public final class AttachmentService implements MeterBinder {
           if (!readIndex(groupId).isEmpty() && notOwnedIds.add(groupId)) {
             scheduler.schedule(
                 AttachmentRepair.MAX_RETRY_MILLIS, () -> notOwnedIds.remove(groupId));
-            repair.syncWithRecordedHosts(groupId);
+            repair.syncWithRecordedHosts(List.of(groupId).iterator());
           }
         });
   }

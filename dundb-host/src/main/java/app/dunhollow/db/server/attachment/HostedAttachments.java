@@ -208,7 +208,8 @@ final class HostedAttachments implements ServingPolicy {
   }
 
   @Override
-  public List<Long> reviewOffer(AttachmentId id, AttachmentOffer offer, Permission permission) {
+  public List<Long> reviewOffer(
+      MachineId peer, Permission permission, AttachmentId id, AttachmentOffer offer) {
     if (permission.isHost() && offer.getGarbage()) {
       sweepRule.eraseIfCovered(index, id, offer.getClaimsList());
     }
@@ -224,11 +225,7 @@ final class HostedAttachments implements ServingPolicy {
 
   @Override
   public void confirmOffer(
-      MachineId peer,
-      Permission permission,
-      AttachmentId id,
-      Outcome local,
-      Consumer<Outcome> callback) {
+      Permission permission, AttachmentId id, Outcome local, Consumer<Outcome> callback) {
     if (permission.isHost()) {
       if (mover != null && index.getEntry(id).isComplete()) {
         service.getRepair().requestBucketUpdate(context.groupId(), false);

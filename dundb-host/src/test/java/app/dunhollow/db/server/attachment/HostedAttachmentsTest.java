@@ -196,6 +196,27 @@ class HostedAttachmentsTest {
   }
 
   @Test
+  void copyOfARefusedReferenceIsReplicatedOnceThereIsRoom() throws Exception {
+    fleet.setQuotaBytes(1_000_000);
+    Group author = fleet.foundGroup();
+    Group member = fleet.joinGroup("member", author, builder -> builder);
+    addPhoto(author, "fits", PHOTO);
+    waitUntilReplicated(author);
+    String refused = addPhoto(author, "exceeds", PHOTO);
+    waitUntil(() -> author.getStatus().lastError() != null);
+    author.execute("DELETE FROM photos");
+    waitUntilReplicated(author);
+
+    member.execute("INSERT INTO photos VALUES ('copy', ?)", refused);
+    waitUntil(() -> !author.query("SELECT id FROM photos").rows().isEmpty());
+    LocalFleet.purgeAndWait(author);
+
+    waitUntilReplicated(member);
+    fleet.closeDevice("founder");
+    assertThat(readAll(member, refused)).isEqualTo(PHOTO);
+  }
+
+  @Test
   void erasureForTheQuotaKeepsADeletedAttachmentForItsRetentionPeriod() throws Exception {
     fleet.setQuotaBytes(1_000_000);
     Group founder = fleet.foundGroup();
@@ -257,12 +278,7 @@ class HostedAttachmentsTest {
         .hasFieldOrPropertyWithValue("code", ErrorCode.ATTACHMENT_ERASED);
     assertThat(readAll(member, kept)).isEqualTo(PHOTO);
 
-    // The proxy's port is closed.
-    fleet
-        .openDevice("offline", builder -> builder.proxy("socks5://" + fleet.getUnusedAddress()))
-        .getGroups()
-        .get(0)
-        .execute("INSERT INTO photos VALUES ('revived', ?)", deleted);
+    fleet.openOffline("offline").execute("INSERT INTO photos VALUES ('revived', ?)", deleted);
     waitUntilReplicated(fleet.openDevice("offline", builder -> builder).getGroups().get(0));
     assertThat(readAll(member, deleted)).isEqualTo(PHOTO);
   }
@@ -296,11 +312,7 @@ class HostedAttachmentsTest {
       }
     }
 
-    Group offline =
-        fleet
-            .openDevice("member", builder -> builder.proxy("socks5://" + fleet.getUnusedAddress()))
-            .getGroups()
-            .get(0);
+    Group offline = fleet.openOffline("member");
     String reference = addPhoto(offline, "forked", PHOTO);
     waitUntilReplicated(fleet.openDevice("member", builder -> builder).getGroups().get(0));
     fleet.closeDevice("member");

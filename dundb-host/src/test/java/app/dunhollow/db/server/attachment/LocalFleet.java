@@ -12,14 +12,19 @@ import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.fleet.FleetHost;
 import app.dunhollow.db.replication.fleet.HostList;
+import app.dunhollow.db.server.fleet.FleetDirectory;
+import app.dunhollow.db.server.fleet.FleetFiles;
+import app.dunhollow.db.server.fleet.GroupAdministration;
 import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +35,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +126,7 @@ final class LocalFleet implements AutoCloseable {
   }
 
   /** Returns the address of host 3, which only a drain starts. */
-  String getUnusedAddress() {
+  private String getUnusedAddress() {
     return listedHosts.get(3).endpoint().addresses().get(0).getServerUri().getAuthority();
   }
 
@@ -167,6 +173,28 @@ final class LocalFleet implements AutoCloseable {
     return FleetCredential.create(operator, hostList, quotaBytes, random).encode();
   }
 
+  /** Does what {@code dundb fleet group} does. */
+  <T> T callAsOperator(Function<GroupAdministration, T> action) {
+    FleetDirectory directory = new FleetDirectory(getDirectory("operator"));
+    try {
+      if (!Files.exists(directory.path())) {
+        Files.createDirectories(directory.path());
+        FleetFiles.writeKey(directory.getOperatorKeyFile(), operator);
+        FleetFiles.writeHostList(directory.getHostListFile(), hostList);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return GroupAdministration.callFleet(directory, null, action);
+  }
+
+  /** Restarts the device {@code name} behind a proxy whose port is closed. */
+  Group openOffline(String name) {
+    return openDevice(name, builder -> builder.proxy("socks5://" + getUnusedAddress()))
+        .getGroups()
+        .get(0);
+  }
+
   Device openDevice(String name, UnaryOperator<DeviceBuilder> configure) {
     closeDevice(name);
     String credential = createCredential();
@@ -184,7 +212,11 @@ final class LocalFleet implements AutoCloseable {
 
   /** Founds a group on the device "founder", and waits until it can have attachments. */
   Group foundGroup() throws InterruptedException {
-    Group group = openDevice("founder", builder -> builder).createGroup("Home", SCHEMA);
+    return foundGroup(builder -> builder);
+  }
+
+  Group foundGroup(UnaryOperator<DeviceBuilder> configure) throws InterruptedException {
+    Group group = openDevice("founder", configure).createGroup("Home", SCHEMA);
     waitUntil(() -> group.getStatus().featureLevel() == 2);
     return group;
   }

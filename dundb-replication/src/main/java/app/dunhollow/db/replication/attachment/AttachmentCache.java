@@ -132,7 +132,7 @@ public final class AttachmentCache {
         try (AttachmentFile file = candidate.index().openFile(candidate.id())) {
           file.eraseIf(
               entry -> isEvictable(entry) && !candidate.index().isPinned(entry.id()),
-              entry -> entry.withoutMarkers(""));
+              entry -> entry.hasMarker(AttachmentEntry.TRACKED) ? entry : entry.withoutMarkers(""));
         }
       }
     }

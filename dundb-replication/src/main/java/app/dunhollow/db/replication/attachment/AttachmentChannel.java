@@ -82,6 +82,13 @@ public final class AttachmentChannel implements StreamListener {
     return AttachmentReceipt.newBuilder().setId(id).setOutcome(outcome).setDetail(detail).build();
   }
 
+  /** Answers a stream that has asked how long its receiver has been running, and closes it. */
+  public static void sendUptime(PeerStream stream, long uptimeMillis) {
+    stream.sendMessage(
+        AttachmentMessage.newBuilder().setUptimeMillis(uptimeMillis).build().toByteString());
+    stream.close();
+  }
+
   /** Dials {@code peer}. Call it on the executor. */
   public void openStream(
       PeerNetwork network, Endpoint peer, AttachmentMessage.Builder firstMessage) {

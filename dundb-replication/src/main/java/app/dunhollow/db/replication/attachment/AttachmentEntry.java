@@ -35,6 +35,12 @@ public record AttachmentEntry(AttachmentId id, Content content, SortedSet<String
   /** This device has stopped offering it, because it was refused and no row needs it. */
   public static final String UNUSED = "unused";
 
+  /**
+   * The status of this device covers it even after an eviction, because this device has written its
+   * reference, or has moved the group to another fleet.
+   */
+  public static final String TRACKED = "tracked";
+
   /** A sweep has erased the content. */
   public static final String ERASED = "erased";
 

@@ -114,6 +114,10 @@ public final class AttachmentIndex {
     return entry;
   }
 
+  void deleteMarker(AttachmentId id, String marker) {
+    updateMarkers(id, entry -> entry.withMarkers(markers -> markers.remove(marker)));
+  }
+
   public void syncNames() {
     long count;
     synchronized (this) {

@@ -242,7 +242,7 @@ final class AttachmentUploader implements AttachmentSender.Observer {
               outcomes,
               new ReplicaError(
                   ErrorCode.ATTACHMENT_UNAVAILABLE.name(),
-                  "A row of this device refers to an attachment that neither it nor its peer has: attachmentId="
+                  "A row refers to an attachment that neither this device nor its peer has: attachmentId="
                       + id));
       default -> recordFailure(target, receipt);
     }
@@ -287,7 +287,7 @@ final class AttachmentUploader implements AttachmentSender.Observer {
             offered, reason, count, context.getNowMillis() + computeDelayMillis(count), outcomes));
     streamError = null;
     markFailed(target);
-    group.reviewRefusals();
+    group.handleRefusal();
   }
 
   private void recordFailure(MachineId target, AttachmentReceipt receipt) {

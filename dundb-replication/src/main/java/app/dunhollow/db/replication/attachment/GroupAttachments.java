@@ -6,7 +6,6 @@ import app.dunhollow.db.core.attachment.AttachmentId;
 import app.dunhollow.db.core.attachment.AttachmentReference;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.Endpoint;
 import app.dunhollow.db.core.net.PeerStream;
 import app.dunhollow.db.core.net.StreamListener;
 import app.dunhollow.db.core.runtime.Cancellable;
@@ -14,15 +13,15 @@ import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.SerialExecutor;
 import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.ReplicaError;
+import app.dunhollow.db.replication.channel.Channel;
 import app.dunhollow.db.replication.proto.AttachmentClaim;
 import app.dunhollow.db.replication.proto.AttachmentMessage;
+import app.dunhollow.db.replication.proto.AttachmentOffer;
 import app.dunhollow.db.replication.proto.AttachmentReceipt.Outcome;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -39,18 +38,10 @@ import org.slf4j.LoggerFactory;
  * The attachments of one open group on a device. Thread-safe.
  *
  * <p>An attachment is <b>pending</b> while a peer has yet to confirm this device's claim, or while
- * this writer has it and knows no present holder. The group is not replicated meanwhile.
+ * this writer has or tracks it and knows no present holder. The group is not replicated meanwhile.
  */
 public final class GroupAttachments {
   private static final Logger LOG = LoggerFactory.getLogger(GroupAttachments.class);
-
-  /** Without a session, a read dials this many members in each round. */
-  private static final int MAX_DIALED_MEMBER_COUNT = 4;
-
-  /** The hosts have had about three seconds after this many rounds. */
-  private static final int HOST_ROUND_COUNT = 6;
-
-  private static final long REVIEW_DELAY_MILLIS = 500;
 
   /** The group's tables and status. */
   public interface Owner {
@@ -67,9 +58,14 @@ public final class GroupAttachments {
   private final Owner owner;
   private final AttachmentUploader uploader;
   private final HolderVerifier verifier;
+  private final ReferenceReviewer reviewer;
   private final AttachmentFetcher fetcher;
   private final AttachmentServer server;
+  private final long startMillis;
   private final Set<AttachmentId> pendingIds = new ConcurrentSkipListSet<>();
+
+  /** The stored attachments that are not offered until a row refers to them again. */
+  private final Set<AttachmentId> unusedIds = ConcurrentHashMap.newKeySet();
 
   /** The attachments whose holders must confirm them again. */
   private final Set<AttachmentId> doubtedIds = ConcurrentHashMap.newKeySet();
@@ -80,11 +76,8 @@ public final class GroupAttachments {
   private volatile @Nullable GroupView appliedView;
   private volatile boolean closed;
 
-  /** Confined to the executor, like the next ones. */
+  /** Confined to the executor, */
   private final List<Runnable> viewWaiters = new ArrayList<>(0);
-
-  private @Nullable MachineId latestSource;
-  private boolean reviewQueued;
 
   public GroupAttachments(
       GroupId groupId, AttachmentCache cache, Environment environment, Owner owner) {
@@ -103,7 +96,9 @@ public final class GroupAttachments {
             () -> requireNonNull(view).network());
     uploader = new AttachmentUploader(context, this);
     verifier = new HolderVerifier(context, this);
-    fetcher = new AttachmentFetcher(context, new Sources());
+    reviewer = new ReferenceReviewer(context, this::getView, owner, uploader::listRefused);
+    fetcher = new AttachmentFetcher(context, new DeviceSources(index, this::getView));
+    startMillis = context.getNowMillis();
     server = new AttachmentServer(context, new Serving());
     index.setListener(this::handleEntryChange);
     index.setPinned(pendingIds::contains);
@@ -140,8 +135,20 @@ public final class GroupAttachments {
               entry
                   .withClaims(claims)
                   .withMarker(AttachmentEntry.UNCONFIRMED)
+                  .withMarker(AttachmentEntry.TRACKED)
                   .withoutMarkers(AttachmentEntry.DRAFT)
                   .withoutMarkers(AttachmentEntry.UNUSED));
+    }
+    index.syncNames();
+  }
+
+  /** Durably makes {@link #isReplicated} wait until the present hosts have {@code ids}. */
+  public void trackAttachments(Collection<AttachmentId> ids) {
+    for (AttachmentId id : ids) {
+      index.updateMarkers(
+          id,
+          entry ->
+              entry.withMarker(AttachmentEntry.TRACKED).withoutMarkers(AttachmentEntry.UNUSED));
     }
     index.syncNames();
   }
@@ -213,6 +220,10 @@ public final class GroupAttachments {
   }
 
   public StreamListener acceptStream(PeerStream stream, AttachmentMessage opening) {
+    if (opening.hasUptimeMillis()) {
+      AttachmentChannel.sendUptime(stream, context.getNowMillis() - startMillis);
+      return Channel.createIgnoringListener();
+    }
     return server.acceptStream(stream, opening);
   }
 
@@ -227,16 +238,8 @@ public final class GroupAttachments {
   }
 
   /** Keeps every stored attachment from eviction, because the hosts have erased the group. */
-  public void forgetFleets() {
-    context
-        .executor()
-        .execute(
-            () -> {
-              for (AttachmentEntry entry : index.listEntries()) {
-                index.updateMarkers(entry.id(), each -> each.withoutMarkers(AttachmentEntry.FLEET));
-              }
-              index.syncNames();
-            });
+  public void handleHostErasure() {
+    context.executor().execute(() -> forgetFleets(null));
   }
 
   /**
@@ -255,10 +258,10 @@ public final class GroupAttachments {
     return handoverCount::decrementAndGet;
   }
 
-  /** Call after a change of rows, which may have released an attachment that a host refuses. */
+  /** Call after a change of rows, which may release a refused attachment, or need one again. */
   public void handleRowChange() {
-    if (!isReplicated()) {
-      context.executor().execute(this::reviewRefusals);
+    if (!isReplicated() || !unusedIds.isEmpty()) {
+      context.executor().execute(reviewer::requestReview);
     }
   }
 
@@ -272,6 +275,7 @@ public final class GroupAttachments {
             () -> {
               uploader.close();
               verifier.close();
+              reviewer.close();
               server.close();
             });
   }
@@ -288,8 +292,8 @@ public final class GroupAttachments {
 
   /** {@code target} has stored {@code offered}, or else has erased it for good. */
   void recordConfirmation(AttachmentEntry offered, MachineId target, boolean stored) {
-    String marker =
-        stored ? requireNonNull(view).createHolderMarker(target) : AttachmentEntry.UNUSED;
+    GroupView present = requireNonNull(view);
+    String marker = stored ? present.createHolderMarker(target) : AttachmentEntry.UNUSED;
     doubtedIds.remove(offered.id());
     AttachmentEntry updated =
         index.updateMarkers(
@@ -302,6 +306,7 @@ public final class GroupAttachments {
               confirmed = confirmed.withoutMarkers(AttachmentEntry.UNCONFIRMED);
               return entry.content() == AttachmentEntry.Content.NONE
                       && !entry.hasMarker(AttachmentEntry.ERASED)
+                      && !(stored && present.hasHosts())
                   ? AttachmentEntry.createEmpty(entry.id())
                   : confirmed.withMarker(marker);
             });
@@ -311,51 +316,22 @@ public final class GroupAttachments {
     cache.requestEviction();
   }
 
-  /** Stops offering the refused attachments that no row refers to, after a short delay. */
-  void reviewRefusals() {
-    if (reviewQueued || uploader.listRefused().isEmpty()) {
-      return;
-    }
-    reviewQueued = true;
-    context
-        .executor()
-        .schedule(
-            REVIEW_DELAY_MILLIS,
-            () -> {
-              reviewQueued = false;
-              List<AttachmentEntry> refused = uploader.listRefused();
-              Set<AttachmentId> referenced =
-                  closed || refused.isEmpty() ? null : owner.listReferencedIds();
-              if (referenced != null) {
-                refused.forEach(
-                    entry -> {
-                      if (referenced.contains(entry.id())) {
-                        claimAboveFork(entry);
-                      } else {
-                        markUnused(entry);
-                      }
-                    });
-              }
-            });
+  /** A target has refused an attachment. */
+  void handleRefusal() {
+    reviewer.requestReview();
   }
 
-  /** After the restore of a disk image, a new commit can have the sequence of an erased one. */
-  private void claimAboveFork(AttachmentEntry refused) {
-    AttachmentClaim claim = requireNonNull(view).forkClaim();
-    if (claim != null && refused.isComplete() && refused.hasMarker(AttachmentEntry.UNCONFIRMED)) {
-      index.updateMarkers(refused.id(), entry -> entry.withClaims(List.of(claim)));
+  /** Only a confirmation of {@code keptFleet} still permits an eviction; for null, none does. */
+  private void forgetFleets(@Nullable Long keptFleet) {
+    for (AttachmentEntry entry : index.listEntries()) {
+      for (Long fleet : entry.listNumbers(AttachmentEntry.FLEET)) {
+        if (!fleet.equals(keptFleet)) {
+          index.deleteMarker(
+              entry.id(), AttachmentEntry.createMarker(AttachmentEntry.FLEET, fleet));
+        }
+      }
     }
-  }
-
-  private void markUnused(AttachmentEntry refused) {
-    index.updateMarkers(
-        refused.id(),
-        entry ->
-            entry.listClaims().equals(refused.listClaims())
-                ? entry
-                    .withoutMarkers(AttachmentEntry.UNCONFIRMED)
-                    .withMarker(AttachmentEntry.UNUSED)
-                : entry);
+    index.syncNames();
   }
 
   private void updatePendingIds() {
@@ -366,6 +342,11 @@ public final class GroupAttachments {
 
   /** Runs under the index's monitor. */
   private void handleEntryChange(AttachmentEntry entry) {
+    if (ReferenceReviewer.isUnused(entry)) {
+      unusedIds.add(entry.id());
+    } else {
+      unusedIds.remove(entry.id());
+    }
     boolean pending = needsUpload(entry);
     if (pending
         ? pendingIds.add(entry.id()) || entry.hasMarker(AttachmentEntry.UNCONFIRMED)
@@ -379,8 +360,10 @@ public final class GroupAttachments {
     if (present != null && present.isDeleted()) {
       return false;
     }
+    boolean tracked =
+        entry.hasMarker(AttachmentEntry.TRACKED) && (present == null || present.hasHosts());
     return entry.hasMarker(AttachmentEntry.UNCONFIRMED)
-        || (entry.isComplete()
+        || ((entry.isComplete() || tracked)
             && !entry.hasMarker(AttachmentEntry.UNUSED)
             && (present == null
                 || (present.isWriter()
@@ -416,72 +399,23 @@ public final class GroupAttachments {
         || !previous.sweepRule().getSweep().equals(present.sweepRule().getSweep())) {
       present.sweepRule().applyTo(index, present.sweptAtMillis());
     }
+    if (present.isWriter() && (previous == null || previous.fleet() != present.fleet())) {
+      forgetFleets(present.fleet());
+    }
+    if (previous == null) {
+      reviewer.requestReview();
+    }
     if (previous == null || !previous.connected().containsAll(present.connected())) {
       uploader.retryNow();
     }
-    if (present.connected().stream()
-        .anyMatch(
-            peer ->
-                present.isHost(peer)
-                    && (previous == null || !previous.connected().contains(peer)))) {
-      verifier.startVerification();
+    for (MachineId peer : present.connected()) {
+      if (previous == null || !previous.connected().contains(peer)) {
+        verifier.handleConnection(peer);
+      }
     }
     appliedView = present;
     viewWaiters.forEach(Runnable::run);
     viewWaiters.clear();
-  }
-
-  private final class Sources implements SourcePolicy {
-    @Override
-    public List<Endpoint> listSources(int round) {
-      GroupView present = view;
-      if (present == null || present.isDeleted()) {
-        return List.of();
-      }
-      List<Endpoint> sources =
-          new ArrayList<>(present.hasHosts() ? present.listTargets() : List.of());
-      boolean needsMembers =
-          round >= HOST_ROUND_COUNT || present.connected().stream().noneMatch(present::isHost);
-      List<Endpoint> unconnected = new ArrayList<>();
-      for (Endpoint device : present.listDevices(present.devices().keySet())) {
-        (present.connected().contains(device.id()) ? sources : unconnected).add(device);
-      }
-      if (needsMembers && !unconnected.isEmpty()) {
-        Collections.rotate(unconnected, -round * MAX_DIALED_MEMBER_COUNT);
-        sources.addAll(
-            unconnected.subList(0, Math.min(unconnected.size(), MAX_DIALED_MEMBER_COUNT)));
-      }
-      sources.sort(
-          Comparator.comparing((Endpoint source) -> !present.connected().contains(source.id()))
-              .thenComparing(source -> !present.isHost(source.id()))
-              .thenComparing(source -> !source.id().equals(latestSource)));
-      return sources;
-    }
-
-    @Override
-    public boolean isErased(
-        AttachmentId id, Set<MachineId> erasedPeers, Set<MachineId> absentPeers) {
-      GroupView present = view;
-      if (present == null) {
-        return false;
-      }
-      if (present.hasHosts()) {
-        return 2 * erasedPeers.stream().filter(present::isHost).count() > present.hosts().size();
-      }
-      // Any writer can be the holder of an attachment that an offline edit has revived.
-      return (!erasedPeers.isEmpty() || index.getEntry(id).hasMarker(AttachmentEntry.ERASED))
-          && present.writers().stream()
-              .allMatch(writer -> erasedPeers.contains(writer) || absentPeers.contains(writer));
-    }
-
-    @Override
-    public void onSourceFound(AttachmentId id, MachineId peer) {
-      latestSource = peer;
-      GroupView present = requireNonNull(view);
-      if (present.isHost(peer) || present.writers().contains(peer)) {
-        index.updateMarkers(id, entry -> entry.withMarker(present.createHolderMarker(peer)));
-      }
-    }
   }
 
   private final class Serving implements ServingPolicy {
@@ -507,21 +441,24 @@ public final class GroupAttachments {
     }
 
     @Override
-    public void confirmOffer(
-        MachineId peer,
-        Permission permission,
-        AttachmentId id,
-        Outcome local,
-        Consumer<Outcome> callback) {
-      if (local == Outcome.STORED) {
-        // A device that the sender counts as a holder needs none itself while the sender remains.
+    public List<Long> reviewOffer(
+        MachineId peer, Permission permission, AttachmentId id, AttachmentOffer offer) {
+      GroupView present = requireNonNull(view);
+      // A device that the sender counts as a holder needs none itself while the sender remains.
+      if (offer.getHasContent() && !present.sweepRule().isGarbage(index.getEntry(id))) {
         index.updateMarkers(
             id,
             entry ->
                 entry
-                    .withMarker(requireNonNull(view).createHolderMarker(peer))
+                    .withMarker(present.createHolderMarker(peer))
                     .withoutMarkers(AttachmentEntry.UNUSED));
       }
+      return List.of();
+    }
+
+    @Override
+    public void confirmOffer(
+        Permission permission, AttachmentId id, Outcome local, Consumer<Outcome> callback) {
       callback.accept(canHold() ? local : Outcome.UNCONFIRMED);
     }
 

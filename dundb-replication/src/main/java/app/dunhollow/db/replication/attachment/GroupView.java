@@ -7,6 +7,8 @@ import app.dunhollow.db.replication.ConnectedPeer;
 import app.dunhollow.db.replication.fleet.GroupHosting;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.EntryId;
+import app.dunhollow.db.replication.membership.FleetChange;
+import app.dunhollow.db.replication.membership.KeyLinks;
 import app.dunhollow.db.replication.membership.Membership;
 import app.dunhollow.db.replication.proto.AttachmentClaim;
 import app.dunhollow.db.replication.proto.CheckpointState;
@@ -21,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +31,11 @@ import org.jspecify.annotations.Nullable;
  * Immutable.
  *
  * @param fleet the fingerprint of the operator of {@code hosts}
+ * @param formerFleets the last hosts in each fleet that the group has left
  * @param devices the other present devices
  * @param writers those of them that can write
  * @param uploaders those of them that could ever write, since a demotion leaves their rows
+ * @param restoredWriters the writers whose backup runs under another key, so they are probably lost
  * @param forkClaim if another disk has written with this device's key, a claim above all its
  *     commits
  * @param connected the peers that have a session, those that carry entries first
@@ -43,9 +48,11 @@ public record GroupView(
     boolean isErased,
     List<Endpoint> hosts,
     long fleet,
+    List<List<Endpoint>> formerFleets,
     Map<MachineId, Endpoint> devices,
     Set<MachineId> writers,
     Set<MachineId> uploaders,
+    Set<MachineId> restoredWriters,
     List<MachineId> connected,
     SweepRule sweepRule,
     long sweptAtMillis,
@@ -86,9 +93,15 @@ public record GroupView(
         state.getDeletion().getStage() == DeletionState.Stage.ERASED,
         List.copyOf(membership.getHosts()),
         hosting == null ? 0 : AttachmentEntry.getFingerprint(hosting.getHostList().getOperator()),
+        membership.listReplacedFleets().stream()
+            .map(FleetChange::replacedHosts)
+            .filter(replaced -> !replaced.isEmpty())
+            .distinct()
+            .collect(Collectors.toList()),
         devices,
         writers,
         uploaders,
+        writers.stream().filter(new KeyLinks(membership)::hasSuccessor).collect(Collectors.toSet()),
         connected,
         new SweepRule(checkpoints.getAttachmentSweep()),
         checkpoints.getErasedAtMillis(),
@@ -141,12 +154,16 @@ public record GroupView(
 
   /** Returns whether the present hosts, or without hosts a present writer, have {@code entry}. */
   boolean hasHolder(AttachmentEntry entry) {
-    if (hasHosts()) {
-      return entry.hasMarker(AttachmentEntry.createMarker(AttachmentEntry.FLEET, fleet));
-    }
+    return hasHosts()
+        ? entry.hasMarker(AttachmentEntry.createMarker(AttachmentEntry.FLEET, fleet))
+        : !listHoldingWriters(entry).isEmpty();
+  }
+
+  List<MachineId> listHoldingWriters(AttachmentEntry entry) {
     List<Long> holders = entry.listNumbers(AttachmentEntry.HOLDER);
     return writers.stream()
-        .anyMatch(writer -> holders.contains(AttachmentEntry.getFingerprint(writer)));
+        .filter(writer -> holders.contains(AttachmentEntry.getFingerprint(writer)))
+        .collect(Collectors.toList());
   }
 
   private List<Endpoint> sortByConnection(List<Endpoint> endpoints) {

@@ -164,7 +164,7 @@ final class OfferServer implements AttachmentChannel.Handler {
     }
     index.updateMarkers(id, entry -> entry.withClaims(offer.getClaimsList()));
     boolean garbage = context.sweepRule().get().eraseIfGarbage(index, id);
-    List<Long> retired = policy.reviewOffer(id, offer, permission);
+    List<Long> retired = policy.reviewOffer(channel.getStream().getPeer(), permission, id, offer);
     AttachmentEntry entry = index.getEntry(id);
     AttachmentReceipt receipt;
     if (!garbage && !entry.isAvailable() && offer.getHasContent()) {
@@ -244,7 +244,6 @@ final class OfferServer implements AttachmentChannel.Handler {
     Outcome outcome = local.getOutcome();
     if (outcome == Outcome.STORED || outcome == Outcome.ERASED || outcome == Outcome.ABSENT) {
       policy.confirmOffer(
-          channel.getStream().getPeer(),
           permission,
           new AttachmentId(local.getId()),
           outcome,

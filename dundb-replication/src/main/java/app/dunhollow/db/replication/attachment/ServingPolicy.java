@@ -31,22 +31,15 @@ public interface ServingPolicy {
     return true;
   }
 
-  /**
-   * On a host: acts on an {@code offer} whose claims are stored. Returns the retired generations.
-   */
-  default List<Long> reviewOffer(AttachmentId id, AttachmentOffer offer, Permission permission) {
-    return List.of();
-  }
+  /** Acts on an {@code offer} whose claims are stored. Returns the retired generations. */
+  List<Long> reviewOffer(
+      MachineId peer, Permission permission, AttachmentId id, AttachmentOffer offer);
 
   /**
-   * Passes the answer to an offer of {@code peer} to {@code callback}, on the executor.
+   * Passes the answer to an offer to {@code callback}, on the executor.
    *
    * @param local the outcome on this machine, which is on its disk
    */
   void confirmOffer(
-      MachineId peer,
-      Permission permission,
-      AttachmentId id,
-      Outcome local,
-      Consumer<Outcome> callback);
+      Permission permission, AttachmentId id, Outcome local, Consumer<Outcome> callback);
 }

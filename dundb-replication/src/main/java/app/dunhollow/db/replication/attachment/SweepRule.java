@@ -93,6 +93,7 @@ public final class SweepRule {
       } else if (!isListed(entry.id()) && entry.listClaims().isEmpty()) {
         long minAgeMillis = entry.hasMarker(AttachmentEntry.DRAFT) ? DRAFT_LIFETIME_MILLIS : 0;
         if (!index.isOpen(entry.id())
+            && !(entry.hasMarker(AttachmentEntry.TRACKED) && index.isPinned(entry.id()))
             && index.getUseMillis(entry) + minAgeMillis <= sweptAtMillis) {
           try (AttachmentFile file = index.openFile(entry.id())) {
             file.eraseIf(each -> each.listClaims().isEmpty(), SweepRule::retireObjects);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.GroupStatus;
 import app.dunhollow.db.error.ErrorCode;
-import app.dunhollow.db.replication.ReplicaError;
 import app.dunhollow.db.replication.attachment.AttachmentEntry;
 import app.dunhollow.db.replication.fleet.HostList;
 import app.dunhollow.db.replication.invitation.InvitationOptions;
@@ -43,6 +42,7 @@ final class AttachmentCheck {
   private final @Nullable MemoryBucket bucket;
   private final List<SimulatedDevice> devices = new ArrayList<>();
   private final Set<SimulatedMachine> backedUp = new LinkedHashSet<>();
+  private final Set<SimulatedDevice> restored = new LinkedHashSet<>();
   private boolean hasPurged;
 
   /** A disk was lost, and the owners may not have been refilled yet. */
@@ -210,6 +210,7 @@ final class AttachmentCheck {
     degraded |= fleet == null;
     workload.abandonWrites(device);
     if (backedUp.contains(device)) {
+      restored.add(device);
       device.restoreBackup();
       world.attachments.restoreBackup(device);
       world.recordDiskLoss(device, RareState.DEVICE_RESTORED);
@@ -235,7 +236,10 @@ final class AttachmentCheck {
     }
   }
 
-  /** Waits until every write is replicated, unless it copies a lost one, and every owner has it. */
+  /**
+   * Waits until every write is replicated, unless it copies a lost one, and every owner, or else
+   * two devices, have it.
+   */
   private void healAndRepair() {
     healFaults();
     advanceTime(ProbeGroup.TIMEOUT_MILLIS);
@@ -257,6 +261,17 @@ final class AttachmentCheck {
             "storing " + photo + " on " + owner,
             () -> mayBeErased(photo) || readEntry(owner, photo).isAvailable());
       }
+    }
+    for (Photo photo : fleet == null ? workload.promisedRows.values() : List.<Photo>of()) {
+      waitUntil(
+          Invariant.ATTACHMENTS_REPLICATE,
+          "storing " + photo + " on two devices",
+          () ->
+              mayBeErased(photo)
+                  || devices.stream()
+                          .filter(device -> readEntry(device, photo).isAvailable())
+                          .count()
+                      >= 2);
     }
     degraded &= fleet == null;
   }
@@ -351,12 +366,7 @@ final class AttachmentCheck {
   }
 
   private void purgeAndWait() {
-    // A restored device can have joined again while a removal revoked its invitation.
-    devices.removeIf(
-        device -> {
-          ReplicaError error = getReplica(device).getReplica().getStatus().lastError();
-          return error != null && error.code().equals("AWAITING_CONFIRMATION");
-        });
+    confirmRestoredDevices();
     hasPurged = true;
     long startMillis = world.scheduler.getWallMillis();
     CompactionWorkload.purge(getFounder());
@@ -369,6 +379,18 @@ final class AttachmentCheck {
                   > startMillis);
     }
     advanceTime(ProbeGroup.TIMEOUT_MILLIS);
+  }
+
+  /** A restored device can have joined again while a removal revoked its invitation. */
+  private void confirmRestoredDevices() {
+    for (SimulatedDevice device : devices) {
+      Invariant.RESTORE_KEEPS_MEMBER.check(
+          restored.contains(device) || !getFounder().getMembership().isUnconfirmed(device.getId()),
+          () -> device + " is unconfirmed, although it was never restored");
+    }
+    if (new MembershipWorkload(probe.group).confirmDevices()) {
+      advanceTime(ProbeGroup.TIMEOUT_MILLIS);
+    }
   }
 
   /** Checks a promise in the step in which it is made, against what a loss of power would leave. */

@@ -1,0 +1,146 @@
+package app.dunhollow.db.server.attachment;
+
+import static app.dunhollow.db.server.attachment.LocalFleet.addPhoto;
+import static app.dunhollow.db.server.attachment.LocalFleet.createContent;
+import static app.dunhollow.db.server.attachment.LocalFleet.readAll;
+import static app.dunhollow.db.server.attachment.LocalFleet.waitUntil;
+import static app.dunhollow.db.server.attachment.LocalFleet.waitUntilReplicated;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import app.dunhollow.db.DeviceBuilder;
+import app.dunhollow.db.Group;
+import app.dunhollow.db.core.id.GroupId;
+import java.nio.file.Path;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A group moves to another fleet, while only its former hosts have an attachment. */
+@Timeout(240)
+class FleetMoveAttachmentsTest {
+  private static final byte[] PHOTO = createContent(600_000);
+  private static final UnaryOperator<DeviceBuilder> WITHOUT_CACHE =
+      builder -> builder.attachmentCacheBytes(0);
+
+  @TempDir Path directory;
+  private LocalFleet source;
+  private LocalFleet target;
+  private Group founder;
+
+  @BeforeEach
+  void startFleets() throws Exception {
+    source = new LocalFleet(directory.resolve("source"), null);
+    target = new LocalFleet(directory.resolve("target"), null, 2);
+    founder = source.foundGroup(WITHOUT_CACHE);
+  }
+
+  @AfterEach
+  void stopFleets() {
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void adminIsReplicatedOnlyOnceTheNewHostsHaveAnotherMembersAttachment() throws Exception {
+    String reference = addEvictedPhotoOfAMember();
+    IntStream.range(0, 3).forEach(source::stopHost);
+
+    founder.changeFleet(target.createCredential());
+    assertAwaitsAttachment(founder);
+    Group restarted = source.openDevice("founder", WITHOUT_CACHE).getGroups().get(0);
+    assertAwaitsAttachment(restarted);
+
+    IntStream.range(0, 3).forEach(source::startHost);
+    waitUntilReplicated(restarted);
+    IntStream.range(0, 3).forEach(source::stopHost);
+    assertThat(readAll(restarted, reference)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void authorIsNotReplicatedWhileTheNewHostsLackItsEvictedAttachment() throws Exception {
+    source.joinGroup("member", founder, WITHOUT_CACHE);
+    source.closeDevice("founder");
+    Group member = source.openDevice("member", WITHOUT_CACHE).getGroups().get(0);
+    addPhoto(member, "a", PHOTO);
+    waitUntilReplicated(member);
+    waitUntil(() -> source.countHostCopies() == 3 && source.listContentFiles("member").isEmpty());
+    source.closeDevice("member");
+    // The new hosts have room for the rows only.
+    target.setQuotaBytes(500_000);
+    source.openOffline("founder").changeFleet(target.createCredential());
+    Group admin = source.openDevice("founder", WITHOUT_CACHE).getGroups().get(0);
+    waitUntil(() -> !admin.query("SELECT id FROM photos").rows().isEmpty());
+
+    Group returned = source.openDevice("member", WITHOUT_CACHE).getGroups().get(0);
+    assertAwaitsAttachment(returned);
+
+    target.setQuotaBytes(5_000_000);
+    admin.changeFleet(target.createCredential());
+    waitUntilReplicated(returned);
+    assertThat(target.countHostCopies()).isGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void formerHostsServeReadsAndResumeTheTransferAfterARestart() throws Exception {
+    String reference = addEvictedPhotoOfAMember();
+    target.setQuotaBytes(500_000);
+    founder.changeFleet(target.createCredential());
+    waitUntil(() -> founder.getStatus().lastError() != null);
+    assertThat(readAll(founder, reference)).isEqualTo(PHOTO);
+    source.closeDevice("founder");
+    IntStream.range(0, 3).forEach(source::stopHost);
+    target.callAsOperator(fleet -> fleet.setQuota(GroupId.parse(founder.getId()), 5_000_000));
+
+    IntStream.range(0, 3).forEach(source::startHost);
+
+    waitUntil(() -> target.countHostCopies() == 3);
+  }
+
+  @Test
+  void moveDoesNotWaitForAnAttachmentThatTheFormerHostsNeverHad() throws Exception {
+    addEvictedPhotoOfAMember();
+    source.callAsOperator(fleet -> fleet.setQuota(GroupId.parse(founder.getId()), 1_000_000));
+    addPhoto(source.openDevice("member", WITHOUT_CACHE).getGroups().get(0), "refused", PHOTO);
+    waitUntil(() -> founder.query("SELECT id FROM photos").rows().size() == 2);
+    source.closeDevice("member");
+
+    founder.changeFleet(target.createCredential());
+
+    waitUntilReplicated(founder);
+    assertThat(target.countHostCopies()).isBetween(2, 3);
+  }
+
+  @Test
+  void deletionOfItsRowEndsTheWaitForALostAttachment() throws Exception {
+    addEvictedPhotoOfAMember();
+    IntStream.range(0, 3).forEach(source::stopHost);
+    founder.changeFleet(target.createCredential());
+    assertAwaitsAttachment(founder);
+
+    founder.execute("DELETE FROM photos");
+
+    waitUntilReplicated(founder);
+  }
+
+  private String addEvictedPhotoOfAMember() throws Exception {
+    Group member = source.joinGroup("member", founder, WITHOUT_CACHE);
+    String reference = addPhoto(member, "a", PHOTO);
+    waitUntilReplicated(member);
+    waitUntil(() -> source.countHostCopies() == 3 && source.listContentFiles("member").isEmpty());
+    waitUntil(() -> !founder.query("SELECT id FROM photos").rows().isEmpty());
+    source.closeDevice("member");
+    return reference;
+  }
+
+  private static void assertAwaitsAttachment(Group group) throws InterruptedException {
+    waitUntil(
+        () ->
+            group.getStatus().lastError() != null
+                && group.getStatus().lastError().code().equals("ATTACHMENT_UNAVAILABLE"));
+    assertThat(group.getStatus().replicated()).isFalse();
+  }
+}
