@@ -11,7 +11,6 @@ import app.dunhollow.db.DeviceBuilder;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.core.id.GroupId;
 import java.nio.file.Path;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 class FleetMoveAttachmentsTest {
   private static final byte[] PHOTO = createContent(600_000);
-  private static final UnaryOperator<DeviceBuilder> WITHOUT_CACHE =
-      builder -> builder.attachmentCacheBytes(0);
 
   @TempDir Path directory;
   private LocalFleet source;
@@ -35,7 +32,7 @@ class FleetMoveAttachmentsTest {
   void startFleets() throws Exception {
     source = new LocalFleet(directory.resolve("source"), null);
     target = new LocalFleet(directory.resolve("target"), null, 2);
-    founder = source.foundGroup(WITHOUT_CACHE);
+    founder = source.foundGroup(this::disableCache);
   }
 
   @AfterEach
@@ -51,7 +48,7 @@ class FleetMoveAttachmentsTest {
 
     founder.changeFleet(target.createCredential());
     assertAwaitsAttachment(founder);
-    Group restarted = source.openDevice("founder", WITHOUT_CACHE).getGroups().get(0);
+    Group restarted = source.openDevice("founder", this::disableCache).getGroups().get(0);
     assertAwaitsAttachment(restarted);
 
     IntStream.range(0, 3).forEach(source::startHost);
@@ -62,9 +59,9 @@ class FleetMoveAttachmentsTest {
 
   @Test
   void authorIsNotReplicatedWhileTheNewHostsLackItsEvictedAttachment() throws Exception {
-    source.joinGroup("member", founder, WITHOUT_CACHE);
+    source.joinGroup("member", founder, this::disableCache);
     source.closeDevice("founder");
-    Group member = source.openDevice("member", WITHOUT_CACHE).getGroups().get(0);
+    Group member = source.openDevice("member", this::disableCache).getGroups().get(0);
     addPhoto(member, "a", PHOTO);
     waitUntilReplicated(member);
     waitUntil(() -> source.countHostCopies() == 3 && source.listContentFiles("member").isEmpty());
@@ -72,10 +69,10 @@ class FleetMoveAttachmentsTest {
     // The new hosts have room for the rows only.
     target.setQuotaBytes(500_000);
     source.openOffline("founder").changeFleet(target.createCredential());
-    Group admin = source.openDevice("founder", WITHOUT_CACHE).getGroups().get(0);
+    Group admin = source.openDevice("founder", this::disableCache).getGroups().get(0);
     waitUntil(() -> !admin.query("SELECT id FROM photos").rows().isEmpty());
 
-    Group returned = source.openDevice("member", WITHOUT_CACHE).getGroups().get(0);
+    Group returned = source.openDevice("member", this::disableCache).getGroups().get(0);
     assertAwaitsAttachment(returned);
 
     target.setQuotaBytes(5_000_000);
@@ -104,7 +101,7 @@ class FleetMoveAttachmentsTest {
   void moveDoesNotWaitForAnAttachmentThatTheFormerHostsNeverHad() throws Exception {
     addEvictedPhotoOfAMember();
     source.callAsOperator(fleet -> fleet.setQuota(GroupId.parse(founder.getId()), 1_000_000));
-    addPhoto(source.openDevice("member", WITHOUT_CACHE).getGroups().get(0), "refused", PHOTO);
+    addPhoto(source.openDevice("member", this::disableCache).getGroups().get(0), "refused", PHOTO);
     waitUntil(() -> founder.query("SELECT id FROM photos").rows().size() == 2);
     source.closeDevice("member");
 
@@ -127,13 +124,17 @@ class FleetMoveAttachmentsTest {
   }
 
   private String addEvictedPhotoOfAMember() throws Exception {
-    Group member = source.joinGroup("member", founder, WITHOUT_CACHE);
+    Group member = source.joinGroup("member", founder, this::disableCache);
     String reference = addPhoto(member, "a", PHOTO);
     waitUntilReplicated(member);
     waitUntil(() -> source.countHostCopies() == 3 && source.listContentFiles("member").isEmpty());
     waitUntil(() -> !founder.query("SELECT id FROM photos").rows().isEmpty());
     source.closeDevice("member");
     return reference;
+  }
+
+  private DeviceBuilder disableCache(DeviceBuilder builder) {
+    return builder.attachmentCacheBytes(0);
   }
 
   private static void assertAwaitsAttachment(Group group) throws InterruptedException {

@@ -37,8 +37,14 @@ final class PhotosBenchCommand implements Callable<Integer> {
   private static final long VIDEO_BYTES = 12_000_000;
   private static final Duration MESSAGE_INTERVAL = Duration.ofMillis(310);
 
+  record Join(boolean hasPhotos, long receivedBytes, double seconds) {}
+
+  /** {@code joins} are in their order, in which both groups grow. */
   record PhotosReport(
-      Map<String, Distribution> results, long emulatorLateMillis, List<String> failures)
+      Map<String, Distribution> results,
+      List<Join> joins,
+      long emulatorLateMillis,
+      List<String> failures)
       implements Report {
     @Override
     public List<String> formatLines() {
@@ -65,6 +71,7 @@ final class PhotosBenchCommand implements Callable<Integer> {
   @Mixin TestbedOptions options = new TestbedOptions();
 
   private final Map<String, List<Double>> samples = new LinkedHashMap<>();
+  private final List<Join> joins = new ArrayList<>();
 
   @Override
   public Integer call() throws Exception {
@@ -88,7 +95,8 @@ final class PhotosBenchCommand implements Callable<Integer> {
       Map<String, Distribution> results = new LinkedHashMap<>();
       samples.forEach(
           (label, values) -> results.put(label, Distribution.of(values, Double::doubleValue)));
-      return new PhotosReport(results, testbed.getNetwork().getLateTime().toMillis(), List.of())
+      return new PhotosReport(
+              results, joins, testbed.getNetwork().getLateTime().toMillis(), List.of())
           .publishTo(options.getOutputDirectory());
     }
   }
@@ -121,12 +129,15 @@ final class PhotosBenchCommand implements Callable<Integer> {
           .requireSuccess();
       boolean timed = index >= warmUpCount;
       if (timed) {
-        addSample(
-            index % 2 == 0 ? "join with photos, s" : "join without, s",
-            (System.nanoTime() - startNanos) / 1e9);
-        addSample(
-            index % 2 == 0 ? "join with photos, KB" : "join without, KB",
-            joiner.machine().getReceivedByteCount() / 1e3);
+        Join join =
+            new Join(
+                index % 2 == 0,
+                joiner.machine().getReceivedByteCount(),
+                (System.nanoTime() - startNanos) / 1e9);
+        joins.add(join);
+        String label = join.hasPhotos() ? "join with photos" : "join without";
+        addSample(label + ", s", join.seconds());
+        addSample(label + ", KB", join.receivedBytes() / 1e3);
       }
       if (index % 2 == 0 && (timed ? index - warmUpCount < 2 * readCount : index < 6)) {
         Added photo = photos.get(random.nextInt(photos.size()));
