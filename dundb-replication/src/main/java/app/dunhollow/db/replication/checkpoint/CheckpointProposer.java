@@ -191,8 +191,9 @@ final class CheckpointProposer {
       return false;
     }
     for (PendingCheckpoint pending : record.getPendingList()) {
+      // An earlier proposal cannot cover the purge, and its builder may have vanished.
       boolean arriving =
-          pending.getReview() == PendingCheckpoint.Review.OPEN
+          (purge == null || !isOwn(purge)) && pending.getReview() == PendingCheckpoint.Review.OPEN
               && !loop.pollDeadline(
                   loop.getNowMillis()
                       + CheckpointTransfer.QUERY_MILLIS
@@ -229,13 +230,15 @@ final class CheckpointProposer {
       failureCount = 0;
       retryMillis = Long.MIN_VALUE;
     }
-    return state
-            .getMachine()
-            .hasKey(state.getAncestry().getLastId(purge.getBranch()).chain().author())
+    return isOwn(purge)
         || loop.pollDeadline(
             purgeSeenMillis
                 + PURGE_DELAY_MILLIS
                 + computeJitter(purgePosition, PURGE_DELAY_MILLIS));
+  }
+
+  private boolean isOwn(EntryItem purge) {
+    return state.getMachine().hasKey(state.getAncestry().getLastId(purge.getBranch()).chain().author());
   }
 
   /**

@@ -449,6 +449,25 @@ class CompactionTest {
   }
 
   @Test
+  void purgeDoesNotWaitForTheSnapshotOfAVanishedBuilder() {
+    startGroup(0);
+    TestMachine verifier = group.addMember();
+    // A builder needs a peer.
+    TestMachine reader = group.addMember(founder, Role.READER);
+    group.partition(List.of(member, reader), List.of(founder, verifier));
+    group.assertWithin(RETENTION_MILLIS, () -> hasProposalOf(member, member));
+    reader.powerOff();
+    group.network.healAllLinks();
+    group.assertWithin(60_000, () -> hasProposalOf(founder, member));
+    member.powerOff();
+
+    founder.replica.purge();
+    founder.replica.flush();
+
+    group.assertWithin(5_000, () -> countCommits(founder) == 0);
+  }
+
+  @Test
   void reportsNoErasureWhileOnlyAConcurrentPurgeHasEnded() {
     startGroup(3);
     TestMachine junior = group.addMember(founder, Role.ADMIN);
@@ -554,6 +573,11 @@ class CompactionTest {
                     !item.getEntry().isEmpty()
                         && Entry.parse(group.groupId, item.getEntry()).isKnownCommit())
             .count();
+  }
+
+  private static boolean hasProposalOf(TestMachine machine, TestMachine builder) {
+    return machine.replica.getCheckpoints().getPendingList().stream()
+        .anyMatch(pending -> pending.getBuilder().equals(builder.identity.getId().bytes()));
   }
 
   private static boolean hasErased(TestMachine machine) {
