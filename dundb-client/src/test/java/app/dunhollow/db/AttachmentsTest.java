@@ -101,8 +101,38 @@ class AttachmentsTest {
     devices.getDevice("author").close();
 
     founder.leave();
+    founder.forget(false);
     devices.getDevice("founder").close();
     assertThat(readAll(heir, reference)).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void demotedHoldersHandOverBeforeTheyForgetTheGroup() throws Exception {
+    List<Group> holders = storeOnTwoMembers();
+    Group admin = devices.restartDevice("founder");
+    for (Group holder : holders) {
+      admin.changeRole(holder.getStatus().memberId(), Role.READER);
+      TestDevices.waitUntil(holder, () -> holder.getStatus().state() == GroupState.READ_ONLY);
+    }
+
+    holders.forEach(holder -> holder.forget(false));
+
+    assertThat(readAll(admin, readReference(admin))).isEqualTo(PHOTO);
+  }
+
+  @Test
+  void removedHolderKeepsItsCopyUnlessItIsDiscarded() throws Exception {
+    Group holder = storeOnTwoMembers().get(0);
+    Group admin = devices.restartDevice("founder");
+    TestDevices.waitUntil(admin, () -> !admin.query("SELECT * FROM photos").rows().isEmpty());
+    admin.removeMember(holder.getStatus().memberId());
+    TestDevices.waitUntil(holder, () -> holder.getStatus().state() == GroupState.REMOVED);
+
+    assertThatThrownBy(() -> holder.forget(false))
+        .hasMessageContaining("last copy of 1 attachments");
+    assertThatThrownBy(() -> devices.restartDevice("author").forget(false))
+        .hasMessageContaining("last copy of 1 attachments");
+    devices.restartDevice("author").forget(true);
   }
 
   @Test
@@ -282,9 +312,7 @@ class AttachmentsTest {
 
     Group restarted = devices.restartDevice("founder");
     assertThat(restarted.getStatus().featureLevel()).isEqualTo(2);
-    String reference =
-        (String) TestDevices.queryColumn(restarted, "SELECT photo FROM photos").get(0);
-    assertThat(readAll(restarted, reference)).isEqualTo(PHOTO);
+    assertThat(readAll(restarted, readReference(restarted))).isEqualTo(PHOTO);
   }
 
   @Test
@@ -367,6 +395,21 @@ class AttachmentsTest {
       Thread.sleep(20);
       erasedBefore = group.getStorage().erasedBefore();
     } while (erasedBefore == null || !erasedBefore.isAfter(start));
+  }
+
+  /** Returns the two holders of a new attachment, which the stopped founder lacks. */
+  private List<Group> storeOnTwoMembers() throws Exception {
+    Group author = devices.joinGroup("author", founder.createInvitation());
+    Group holder = devices.joinGroup("holder", founder.createInvitation());
+    TestDevices.waitUntil(author, () -> author.getMembers().size() == 3);
+    devices.getDevice("founder").close();
+    addPhoto(author, PHOTO);
+    assertThat(author.whenReplicated()).succeedsWithin(TIMEOUT);
+    return List.of(author, holder);
+  }
+
+  private static String readReference(Group group) {
+    return (String) TestDevices.queryColumn(group, "SELECT photo FROM photos").get(0);
   }
 
   private static void waitUntilStored(Group group, String reference) throws InterruptedException {

@@ -330,6 +330,32 @@ class AccountRemovalTest extends AccountFleet {
   }
 
   @Test
+  void removedDeviceWithoutHostsKeepsItsCopyOfAnAttachment() throws Exception {
+    UnaryOperator<DeviceBuilder> listen = builder -> builder.listen("127.0.0.1:0");
+    Device phone = openDevice("phone", listen);
+    phone.getAccount().create();
+    Group home = phone.createGroup("Home", SCHEMA);
+    joinGroup(openDevice("friend", listen), home, Role.READER);
+    joinGroup(openDevice("other friend", listen), phone.createGroup("Crew", SCHEMA), Role.READER);
+    Device laptop = openDevice("laptop", listen);
+    laptop.getAccount().link(phone.getAccount().createLinkCode());
+    awaitSynced(laptop);
+    waitUntil(() -> Objects.equals(home.getStatus().featureLevel(), 2));
+    writeNote(home, home.getAttachments().addAttachment(new ByteArrayInputStream(new byte[10])));
+    laptop.getGroup(home.getId()).awaitReplicated(TIMEOUT);
+
+    phone.getAccount().removeDevice(laptop.getId());
+
+    waitUntil(
+        () ->
+            laptop.getGroups().size() < 2
+                && laptop.getGroups().stream()
+                    .allMatch(group -> group.getStatus().state() == GroupState.REMOVED));
+    laptop.getAccount().awaitSynced(TIMEOUT);
+    assertThat(listGroupIds(laptop)).containsExactly(home.getId());
+  }
+
+  @Test
   void ofTwoConcurrentReplacementsOnlyTheOneInEffectReturnsAKey() {
     Device phone = openDevice("phone");
     String key = phone.getAccount().create();

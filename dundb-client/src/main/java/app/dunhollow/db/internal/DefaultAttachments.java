@@ -153,7 +153,7 @@ final class DefaultAttachments implements Attachments {
    */
   void runAfterHandover(Runnable departure, String alternative) {
     try (EngineLease lease = holder.acquireLease()) {
-      GroupAttachments active = lease.getEngine().getAttachments().findActive();
+      GroupAttachments active = lease.getEngine().getAttachments().findUpdated();
       if (active == null || active.isAlone()) {
         departure.run();
         return;
@@ -161,11 +161,11 @@ final class DefaultAttachments implements Attachments {
       Cancellable handover = active.beginHandover();
       try {
         statusPublisher.awaitStatus(status -> active.isReplicated(), HANDOVER_TIMEOUT);
-        int pendingCount = active.listPendingIds().size();
-        if (pendingCount > 0) {
+        int lastCopyCount = active.countLastCopies();
+        if (lastCopyCount > 0) {
           throw new InvalidRequestException(
               "This device may hold the last copy of "
-                  + pendingCount
+                  + lastCopyCount
                   + " attachments; wait for their replication, or "
                   + alternative);
         }

@@ -94,7 +94,7 @@ final class AccountErasure {
     return status != null
         && isRemovedByOther(groupId)
         && readReplica(groupId, replica -> replica.findForgetRefusal() == null)
-        && groups.callEngine(groupId, AccountErasure::hasNoPendingAttachment)
+        && groups.callEngine(groupId, AccountErasure::hasNoLastCopyOfAttachment)
         && readReplica(
             groupId,
             replica -> {
@@ -117,9 +117,9 @@ final class AccountErasure {
                     && replica.getGate().isRemovedByOther());
   }
 
-  private static boolean hasNoPendingAttachment(GroupEngine engine) {
-    GroupAttachments attachments = engine.getAttachments().findActive();
-    return attachments == null || attachments.listPendingIds().isEmpty();
+  private static boolean hasNoLastCopyOfAttachment(GroupEngine engine) {
+    GroupAttachments attachments = engine.getAttachments().findUpdated();
+    return attachments == null || attachments.countLastCopies() == 0;
   }
 
   private static boolean hasNothingToSend(Replica replica) {

@@ -85,6 +85,16 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     return attachments;
   }
 
+  /**
+   * Like {@link #findActive}, with the present membership, which a new engine has yet to pass on.
+   */
+  public @Nullable GroupAttachments findUpdated() {
+    if (attachments != null) {
+      engine.getLock().runExclusively(this::updateView);
+    }
+    return attachments;
+  }
+
   /** See {@link app.dunhollow.db.Attachments#addAttachment}. */
   public AttachmentReference addAttachment(InputStream content) throws IOException {
     Replica replica = engine.getReplica();

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -38,7 +39,8 @@ import org.slf4j.LoggerFactory;
  * The attachments of one open group on a device. Thread-safe.
  *
  * <p>An attachment is <b>pending</b> while a peer has yet to confirm this device's claim, or while
- * this writer has or tracks it and knows no present holder. The group is not replicated meanwhile.
+ * this present or former writer has or tracks it and knows no present holder. The group is not
+ * replicated meanwhile.
  */
 public final class GroupAttachments {
   private static final Logger LOG = LoggerFactory.getLogger(GroupAttachments.class);
@@ -110,7 +112,7 @@ public final class GroupAttachments {
     GroupView previous = view;
     view = newView;
     if (previous == null
-        || previous.isWriter() != newView.isWriter()
+        || previous.canUpload() != newView.canUpload()
         || previous.isDeleted() != newView.isDeleted()
         || previous.fleet() != newView.fleet()
         || !previous.writers().equals(newView.writers())) {
@@ -199,6 +201,29 @@ public final class GroupAttachments {
   public boolean isAlone() {
     GroupView present = view;
     return present != null && !present.hasHosts() && present.devices().isEmpty();
+  }
+
+  /**
+   * Returns how many attachments only this device may have. After its removal it can neither pass
+   * one on, nor ask whether its other holder remains.
+   */
+  public int countLastCopies() {
+    GroupView present = view;
+    Set<AttachmentId> ids = new HashSet<>(pendingIds);
+    if (present != null
+        && present.isRemovedByOther()
+        && present.hasBeenWriter()
+        && !present.isDeleted()) {
+      for (AttachmentEntry entry : index.listEntries()) {
+        if (entry.isComplete()
+            && !AttachmentCache.isEvictable(entry)
+            && !entry.hasMarker(AttachmentEntry.DRAFT)
+            && !entry.hasMarker(AttachmentEntry.UNUSED)) {
+          ids.add(entry.id());
+        }
+      }
+    }
+    return ids.size();
   }
 
   /** Returns whether the sweep of the latest view has ended. */
@@ -366,7 +391,7 @@ public final class GroupAttachments {
         || ((entry.isComplete() || tracked)
             && !entry.hasMarker(AttachmentEntry.UNUSED)
             && (present == null
-                || (present.isWriter()
+                || (present.canUpload()
                     && (doubtedIds.contains(entry.id()) || !present.hasHolder(entry)))));
   }
 
@@ -399,7 +424,7 @@ public final class GroupAttachments {
         || !previous.sweepRule().getSweep().equals(present.sweepRule().getSweep())) {
       present.sweepRule().applyTo(index, present.sweptAtMillis());
     }
-    if (present.isWriter() && (previous == null || previous.fleet() != present.fleet())) {
+    if (present.canUpload() && (previous == null || previous.fleet() != present.fleet())) {
       forgetFleets(present.fleet());
     }
     if (previous == null) {

@@ -44,6 +44,8 @@ public record GroupView(
     PeerNetwork network,
     boolean isMember,
     boolean isWriter,
+    boolean hasBeenWriter,
+    boolean isRemovedByOther,
     boolean isDeleted,
     boolean isErased,
     List<Endpoint> hosts,
@@ -89,6 +91,9 @@ public record GroupView(
         state.getMachine().network(),
         member,
         member && membership.isWriter(state.getSelf()),
+        membership.couldCommit(state.getSelf(), false),
+        state.getGate().getPhase() == GateRecord.Phase.REMOVED
+            && state.getGate().isRemovedByOther(),
         membership.isDeleted(),
         state.getDeletion().getStage() == DeletionState.Stage.ERASED,
         List.copyOf(membership.getHosts()),
@@ -117,6 +122,11 @@ public record GroupView(
         .mapToLong(EntryId::sequence)
         .max()
         .orElse(0);
+  }
+
+  /** A demoted writer can be the last holder of what it stored before. */
+  boolean canUpload() {
+    return isMember && hasBeenWriter;
   }
 
   boolean hasHosts() {

@@ -79,7 +79,7 @@ final class HolderVerifier {
       previous.close();
     }
     GroupView view = requireNonNull(group.getView());
-    if (view.isWriter() && !view.isDeleted() && !listVerifiedEntries(view, marker).isEmpty()) {
+    if (view.canUpload() && !view.isDeleted() && !listVerifiedEntries(view, marker).isEmpty()) {
       view.listTargets().stream()
           .filter(target -> view.connected().contains(target.id()))
           .filter(target -> view.createHolderMarker(target.id()).equals(marker))

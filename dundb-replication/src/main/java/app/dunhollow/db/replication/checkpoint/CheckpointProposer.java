@@ -193,7 +193,8 @@ final class CheckpointProposer {
     for (PendingCheckpoint pending : record.getPendingList()) {
       // An earlier proposal cannot cover the purge, and its builder may have vanished.
       boolean arriving =
-          (purge == null || !isOwn(purge)) && pending.getReview() == PendingCheckpoint.Review.OPEN
+          (purge == null || !isOwn(purge))
+              && pending.getReview() == PendingCheckpoint.Review.OPEN
               && !loop.pollDeadline(
                   loop.getNowMillis()
                       + CheckpointTransfer.QUERY_MILLIS
@@ -238,7 +239,9 @@ final class CheckpointProposer {
   }
 
   private boolean isOwn(EntryItem purge) {
-    return state.getMachine().hasKey(state.getAncestry().getLastId(purge.getBranch()).chain().author());
+    return state
+        .getMachine()
+        .hasKey(state.getAncestry().getLastId(purge.getBranch()).chain().author());
   }
 
   /**
