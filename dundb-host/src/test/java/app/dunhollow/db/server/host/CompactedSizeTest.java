@@ -17,8 +17,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 class CompactedSizeTest {
   private static final int COMMIT_COUNT = Integer.getInteger("dundb.commitCount", 20_000);
   private static final int ROW_COUNT = COMMIT_COUNT / 50;
+  private static final int WRITER_COUNT = 32;
   private static final long BYTES_PER_COMMIT = 40;
 
   /** The empty tables of a device, and RocksDB's own files. */
@@ -94,19 +98,33 @@ class CompactedSizeTest {
     assertThat(countBytes("host/groups")).isLessThan(2 * snapshotBytes + overheadBytes);
   }
 
-  private static void writeCommits(Group group) {
-    Random random = new Random(1);
-    for (int index = 0; index < COMMIT_COUNT; index++) {
-      // A few rows get most of the updates.
-      int row = index < ROW_COUNT ? index : (int) (ROW_COUNT * Math.pow(random.nextDouble(), 3));
-      String body =
-          random.ints(100, 'a', 'q').mapToObj(Character::toString).collect(Collectors.joining());
-      group.execute(
-          "INSERT INTO notes VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET body = excluded.body, revision = excluded.revision",
-          UUID.nameUUIDFromBytes(ByteBuffer.allocate(Integer.BYTES).putInt(row).array()).toString(),
-          body,
-          index);
+  /** Concurrent writers share their fsyncs, but each write is a commit of its own. */
+  private static void writeCommits(Group group) throws Exception {
+    ForkJoinPool writers = new ForkJoinPool(WRITER_COUNT);
+    try {
+      writers
+          .submit(
+              () ->
+                  IntStream.range(0, COMMIT_COUNT)
+                      .parallel()
+                      .forEach(index -> writeCommit(group, index)))
+          .get();
+    } finally {
+      writers.shutdown();
     }
+  }
+
+  private static void writeCommit(Group group, int index) {
+    SplittableRandom random = new SplittableRandom(index);
+    // A few rows get most of the updates.
+    int row = index < ROW_COUNT ? index : (int) (ROW_COUNT * Math.pow(random.nextDouble(), 3));
+    String body =
+        random.ints(100, 'a', 'q').mapToObj(Character::toString).collect(Collectors.joining());
+    group.execute(
+        "INSERT INTO notes VALUES (?, ?, ?) ON CONFLICT DO UPDATE SET body = excluded.body, revision = excluded.revision",
+        UUID.nameUUIDFromBytes(ByteBuffer.allocate(Integer.BYTES).putInt(row).array()).toString(),
+        body,
+        index);
   }
 
   private static void waitUntilErased(Group group, Instant time) throws InterruptedException {
