@@ -99,6 +99,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Admission control](admission-control.md)
 - [Congestion in front of a host](handshake-throttle.md)
+- [Loading a head record](host-head-cache.md)
 - [Failover between hosts](host-failover.md)
 - [One retry budget per device](retry-budget.md)
 - [Sessions that outlast an outage](kept-sessions.md)
