@@ -162,12 +162,16 @@ public final class DialPolicy {
   /**
    * Records that {@code peer} has answered after {@code roundTripMicros}, if it is a host on a
    * short path. {@code exact} is false for a lower bound.
+   *
+   * @return how late the answer was; 0 for any other peer
    */
-  public void recordHostAnswer(@Nullable MachineId peer, long roundTripMicros, boolean exact) {
+  public long recordHostAnswer(@Nullable MachineId peer, long roundTripMicros, boolean exact) {
     HostPaths.Path path = hostPaths.findShortPath(peer);
-    if (path != null) {
-      retryBudget.recordQueueDelay(roundTripMicros - path.roundTripMicros(), exact);
+    if (path == null) {
+      return 0;
     }
+    retryBudget.recordQueueDelay(roundTripMicros - path.roundTripMicros(), exact);
+    return roundTripMicros - path.roundTripMicros();
   }
 
   /** Returns how late the answers of hosts are, or 0. */

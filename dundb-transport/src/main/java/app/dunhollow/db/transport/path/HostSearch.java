@@ -39,7 +39,7 @@ final class HostSearch {
   /** A new socket resolves the name again, and moves on to its next IP address. */
   private static final int ATTEMPTS_PER_SOCKET = 8;
 
-  /** A replaced socket stays open for this long after its last probe, for a late answer. */
+  /** A replaced socket, and a first connection, wait this long for a late answer. */
   private static final long LATE_ANSWER_MICROS = 7_000_000;
 
   private final Object lock;
@@ -241,7 +241,8 @@ final class HostSearch {
     HostPaths.Path path = search.findHostPath();
     if (path != null
         && !trustsDatagrams()
-        && (budget.tryAcquireFallback(getPriority()) || (attemptCount == 1 && !path.measured()))) {
+        && (budget.tryAcquireFallback(getPriority())
+            || (attemptCount == 1 && !path.measured() && getPriority() == DialPriority.HIGH))) {
       search.getAddresses().forEach(address -> openConnection(address, path));
     }
   }
@@ -265,7 +266,9 @@ final class HostSearch {
       }
     }
     int connectionNumber = budget.countConnection();
-    if (connectionNumber % LONG_TIMEOUT_FACTOR == 0 || (attemptCount == 1 && !path.measured())) {
+    if (attemptCount == 1) {
+      timeoutMicros = Math.max(timeoutMicros, LATE_ANSWER_MICROS);
+    } else if (connectionNumber % LONG_TIMEOUT_FACTOR == 0) {
       timeoutMicros *= LONG_TIMEOUT_FACTOR;
     }
     search.openChannel(address, Protocol.STREAM);

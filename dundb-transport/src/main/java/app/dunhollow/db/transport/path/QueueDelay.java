@@ -5,7 +5,7 @@ package app.dunhollow.db.transport.path;
  * time was probably spent in a queue that all devices of the region share, in front of the host's
  * admission control. See journal/congestion-collapse.md. Thread-safe.
  */
-final class QueueDelay {
+public final class QueueDelay {
   /** The jitter of a mobile link stays below this. */
   private static final long MIN_MICROS = 300_000;
 
@@ -18,6 +18,11 @@ final class QueueDelay {
   private volatile long delayMicros;
   private volatile long expiryMicros = Long.MIN_VALUE;
 
+  /** Returns the delay that an answer shows which is {@code sampleMicros} late, or 0. */
+  public static long limitSample(long sampleMicros) {
+    return sampleMicros < MIN_MICROS ? 0 : Math.min(sampleMicros, MAX_MICROS);
+  }
+
   /** Returns 0 unless an answer was late within the lifetime, and none was prompt since. */
   long getMicros(long nowMicros) {
     return nowMicros < expiryMicros ? delayMicros : 0;
@@ -26,7 +31,7 @@ final class QueueDelay {
   /** {@code exact} is false for a lower bound, such as the time since the latest of two flights. */
   void recordSample(long sampleMicros, boolean exact, long nowMicros) {
     if (exact || sampleMicros > getMicros(nowMicros)) {
-      delayMicros = sampleMicros < MIN_MICROS ? 0 : Math.min(sampleMicros, MAX_MICROS);
+      delayMicros = limitSample(sampleMicros);
       expiryMicros = nowMicros + LIFETIME_MICROS;
     }
   }

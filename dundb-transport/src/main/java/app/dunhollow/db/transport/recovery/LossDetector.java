@@ -1,6 +1,7 @@
 package app.dunhollow.db.transport.recovery;
 
 import app.dunhollow.db.transport.path.NetworkPath;
+import app.dunhollow.db.transport.path.QueueDelay;
 import app.dunhollow.db.transport.wire.Ack;
 import java.net.ProtocolException;
 import java.util.ArrayList;
@@ -26,6 +27,10 @@ final class LossDetector {
   /** The latest overtaken packets. An acknowledgement shows that one was only reordered. */
   private final NavigableMap<Long, SentPacket> lostPackets = new TreeMap<>();
 
+  /** The packets of the latest timeout. Behind a new queue, only these can show its delay. */
+  private List<SentPacket> overduePackets = List.of();
+
+  private boolean queued;
   private long lastAckMicros = Long.MIN_VALUE;
 
   /** The latest interval of over {@link #MAX_ACK_GAP_MICROS} without an acknowledgement. */
@@ -49,6 +54,11 @@ final class LossDetector {
   void resetReordering() {
     observedReorderingMicros = 0;
     lostPackets.clear();
+  }
+
+  /** While {@code newQueued}, a round trip counts in full; see {@link #computeStallMicros}. */
+  void setQueued(boolean newQueued) {
+    queued = newQueued;
   }
 
   long getBytesInFlight() {
@@ -109,15 +119,36 @@ final class LossDetector {
               rtt.getMinMicros(),
               rtt.getSmoothedMicros());
       largestAcknowledged = Math.max(largestAcknowledged, packet.number());
-      if (packet.number() == ack.getTimedPacket()) {
-        rtt.addSample(
-            nowMicros
-                - packet.sentMicros()
-                - computeStallMicros(packet)
-                - Math.max(0, ack.getDelayMicros()));
-      }
+      sampleRoundTrip(packet, ack, nowMicros);
+    }
+    if (!overduePackets.isEmpty()) {
+      sampleOverduePackets(ack, nowMicros);
     }
     return acknowledged;
+  }
+
+  private void sampleOverduePackets(Ack ack, long nowMicros) {
+    for (SentPacket packet : overduePackets) {
+      long lateMicros = nowMicros - packet.sentMicros() - rtt.getExpectedMicros();
+      if (packet.number() == ack.getTimedPacket() && QueueDelay.limitSample(lateMicros) > 0) {
+        recordAckArrival(nowMicros);
+        sampleRoundTrip(packet, ack, nowMicros);
+      }
+    }
+    overduePackets =
+        overduePackets.stream()
+            .filter(packet -> packet.number() > ack.getTimedPacket())
+            .collect(Collectors.toList());
+  }
+
+  private void sampleRoundTrip(SentPacket packet, Ack ack, long nowMicros) {
+    if (packet.number() == ack.getTimedPacket()) {
+      rtt.addSample(
+          nowMicros
+              - packet.sentMicros()
+              - (queued ? 0 : computeStallMicros(packet))
+              - Math.max(0, ack.getDelayMicros()));
+    }
   }
 
   /** Restarts the wait after an acknowledgement. The next may follow at once, so it is due now. */
@@ -176,6 +207,7 @@ final class LossDetector {
             .limit(maxCount)
             .collect(Collectors.toList());
     overdue.forEach(this::removePacket);
+    overduePackets = overdue;
     return overdue;
   }
 

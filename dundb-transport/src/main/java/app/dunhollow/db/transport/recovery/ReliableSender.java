@@ -95,8 +95,12 @@ public final class ReliableSender {
     maxRepairRoundTripMicros = Math.min(maxRepairRoundTripMicros, roundTripMicros);
   }
 
-  /** The losses at a busy host are congestion, to which repair symbols would add. */
-  public void setHostBusy(boolean busy) {
+  /**
+   * The losses at a busy host are congestion, to which repair symbols would add. If {@code queued},
+   * a long round trip is that of its queue, and no stall.
+   */
+  public void setHostBusy(boolean busy, boolean queued) {
+    losses.setQueued(queued);
     hostBusy = busy;
   }
 

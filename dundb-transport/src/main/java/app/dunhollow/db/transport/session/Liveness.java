@@ -34,20 +34,11 @@ final class Liveness {
    */
   private static final long RETRY_INTERVAL_MICROS = 105_000;
 
-  /** The same while a host is busy, whose answers are late more often than lost. */
+  /** The first of the doubling intervals while a host is busy, and so rather late than lossy. */
   private static final long BUSY_RETRY_INTERVAL_MICROS = 500_000;
 
-  /** What each end adds to its timeout meanwhile, so that it does not repeat what is queued. */
-  private static final long BUSY_DELAY_MICROS = 600_000;
-
-  /** A host counts as busy for this long after it has said so, and after a suspicion. */
-  private static final long BUSY_MICROS = 5_000_000;
-
-  /** A device sets {@code busy} while its answers are late, and pings every 15 s. */
-  private static final long DEVICE_BUSY_MICROS = 20_000_000;
-
-  /** What a host adds to its timeouts for such a device. */
-  private static final long ASSUMED_QUEUE_DELAY_MICROS = 2_500_000;
+  /** A device repeats a late ping itself, so its host waits this long before it adds its own. */
+  private static final long DEVICE_RETRY_MICROS = 4_000_000;
 
   /**
    * A busy host drops packets. While its own still arrive, neither end suspects the other sooner.
@@ -70,6 +61,7 @@ final class Liveness {
   private final boolean initiator;
   private final StallMonitor stallMonitor;
   private final Heartbeats heartbeats;
+  private final PeerCongestion congestion;
   private State state = State.HEALTHY;
   private long stateEndMicros = Long.MAX_VALUE;
   private long overdueSinceMicros;
@@ -78,12 +70,6 @@ final class Liveness {
   private long lastPacketMicros;
   private long lastRequestMicros;
   private List<NetworkPath> activePaths = List.of();
-  private long busyEndMicros = Long.MIN_VALUE;
-  private long busyPacketMicros = Long.MIN_VALUE;
-  private long congestionEndMicros = Long.MIN_VALUE;
-  private long queueDelayMicros;
-  private boolean congested;
-  private boolean busy;
   private int retryCount;
   private boolean extended;
   private boolean expectsData;
@@ -96,6 +82,7 @@ final class Liveness {
     this.initiator = initiator;
     stallMonitor = new StallMonitor(context.policy(), rtt);
     heartbeats = new Heartbeats(initiator, context.followsPeers().get(), nowMicros);
+    congestion = new PeerCongestion(context, rtt, heartbeats, initiator);
     lastHeardMicros = nowMicros;
     lastRequestMicros = nowMicros;
     lastPacketMicros = nowMicros;
@@ -113,14 +100,8 @@ final class Liveness {
     return heartbeats;
   }
 
-  /** Returns whether this session's host is probably slow to answer. */
-  boolean isBusy() {
-    return busy;
-  }
-
-  /** Returns whether the host itself has recently said that it is busy. */
-  boolean isHostBusy(long nowMicros) {
-    return busyPacketMicros > nowMicros - BUSY_MICROS;
+  PeerCongestion getCongestion() {
+    return congestion;
   }
 
   boolean isStalled() {
@@ -136,12 +117,7 @@ final class Liveness {
    */
   void recordPacket(Packet packet, boolean newest, boolean acknowledges, long nowMicros) {
     lastPacketMicros = nowMicros;
-    if (packet.getBusy() || state == State.SUSPECTED) {
-      busyEndMicros = nowMicros + BUSY_MICROS;
-    }
-    if (packet.getBusy()) {
-      busyPacketMicros = nowMicros;
-    }
+    congestion.recordPacket(packet, state == State.SUSPECTED, nowMicros);
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
     if (newest) {
       peerInBackground = packet.getBackground();
@@ -162,10 +138,7 @@ final class Liveness {
   void stampPacket(Packet.Builder packet, boolean needsAnswer, long nowMicros) {
     packet.setBackground(isInBackground()).setOverdue(state != State.HEALTHY || isStalled());
     heartbeats.stampPacket(packet, needsAnswer, nowMicros);
-    if (Heartbeats.isControl(packet)
-        && (initiator
-            ? queueDelayMicros > 0
-            : heartbeats.isResumable() && context.getAdmission().isBusy())) {
+    if (Heartbeats.isControl(packet) && congestion.announcesBusy()) {
       packet.setBusy(true);
     }
     stallMonitor.recordData(packet.getSegmentsCount(), nowMicros);
@@ -199,33 +172,6 @@ final class Liveness {
     state = State.SUSPECTED;
   }
 
-  /** Records that the handshake has needed a repetition, so that the next packets may too. */
-  void assumeCongestion(long nowMicros) {
-    congestionEndMicros = nowMicros + BUSY_MICROS;
-  }
-
-  /** Call it before the deadline of an acknowledgement is computed. */
-  void updateTimeout(long nowMicros) {
-    boolean onShortPath = heartbeats.requestsResumable();
-    if (onShortPath) {
-      queueDelayMicros = context.policy().getQueueDelayMicros();
-    } else if (!initiator) {
-      queueDelayMicros =
-          nowMicros < busyPacketMicros + DEVICE_BUSY_MICROS ? ASSUMED_QUEUE_DELAY_MICROS : 0;
-    }
-    congested =
-        onShortPath
-            && (queueDelayMicros > 0
-                || nowMicros < congestionEndMicros
-                || context.policy().followsHostFailure(nowMicros));
-    busy =
-        congested
-            || queueDelayMicros > 0
-            || (heartbeats.isResumable()
-                && (nowMicros < busyEndMicros || context.getAdmission().isBusy()));
-    rtt.setExtraDelayMicros(busy ? Math.max(BUSY_DELAY_MICROS, queueDelayMicros) : 0);
-  }
-
   /** Updates the state. {@code ackOverdueMicros} is when the awaited acknowledgement is late. */
   void updateState(long ackOverdueMicros, PathSet paths, long nowMicros) {
     ackDueMicros = ackOverdueMicros;
@@ -238,7 +184,8 @@ final class Liveness {
     long silenceMicros =
         Math.max(
             (sendsHeartbeats() ? Heartbeats.PING_INTERVAL_MICROS : getIntervalMicros())
-                + (initiator && heartbeats.isReceiver() ? 0 : 2 * queueDelayMicros)
+                + (heartbeats.isReceiver() ? 0 : 2 * congestion.getQueueDelayMicros())
+                + (heartbeats.isSender() && heartbeats.isResumable() ? DEVICE_RETRY_MICROS : 0)
                 + PING_TOLERANCE_MICROS,
             rtt.getTimeoutMicros());
     long healthyEndMicros = Math.min(lateMicros, lastHeardMicros + silenceMicros);
@@ -267,17 +214,19 @@ final class Liveness {
                 overdueSinceMicros,
                 Math.min(lastHeardMicros, overdueSinceMicros + SESSION_TIMEOUT_MICROS))
             + waitMicros;
-    if (busy) {
+    if (congestion.isBusy()) {
       long heardUntilMicros =
-          initiator
-              ? busyPacketMicros + PING_INTERVAL_MICROS + PING_TOLERANCE_MICROS
-              : Long.MAX_VALUE;
+          !initiator && heartbeats.isResumable()
+              ? Long.MAX_VALUE
+              : (heartbeats.isReceiver() ? congestion.getBusyPacketMicros() : lastPacketMicros)
+                  + PING_INTERVAL_MICROS
+                  + PING_TOLERANCE_MICROS;
       suspicionMicros =
           Math.max(
               suspicionMicros,
               Math.min(heardUntilMicros, overdueSinceMicros + MAX_BUSY_OVERDUE_MICROS));
     }
-    if (congested) {
+    if (congestion.isCongested()) {
       suspicionMicros =
           Math.max(
               suspicionMicros,
@@ -305,8 +254,10 @@ final class Liveness {
     if (state != State.HEALTHY) {
       if (retryCount < RETRY_COUNT) {
         return overdueSinceMicros
-            + retryCount
-                * (busy ? BUSY_RETRY_INTERVAL_MICROS + queueDelayMicros : RETRY_INTERVAL_MICROS);
+            + (congestion.isBusy()
+                ? ((2L << retryCount) - 1) * BUSY_RETRY_INTERVAL_MICROS
+                    + retryCount * congestion.getQueueDelayMicros()
+                : retryCount * RETRY_INTERVAL_MICROS);
       }
       // The initiator's search probes instead: over TCP on new connections, and for its heartbeats.
       if (lastPacketMicros <= lastRequestMicros
@@ -318,7 +269,9 @@ final class Liveness {
       return Math.max(
           overdueSinceMicros + rtt.getTimeoutMicros(),
           lastRequestMicros
-              + Math.max(PROBE_INTERVAL_MICROS + queueDelayMicros, getIntervalMicros() / 2));
+              + Math.max(
+                  PROBE_INTERVAL_MICROS + congestion.getQueueDelayMicros(),
+                  getIntervalMicros() / 2));
     }
     if (!initiator) {
       return Long.MAX_VALUE;
@@ -367,7 +320,7 @@ final class Liveness {
 
   /** On a short path, a long round trip is a queue, which frequent pings would keep full. */
   private boolean mayPingOften() {
-    return !isInBackground() && !heartbeats.isOnShortPath();
+    return !isInBackground() && !congestion.isOnShortPath();
   }
 
   private boolean sendsHeartbeats() {
@@ -377,7 +330,7 @@ final class Liveness {
   private long getForegroundPingIntervalMicros() {
     return heartbeats.isReceiver()
         ? Heartbeats.PING_INTERVAL_MICROS
-        : PING_INTERVAL_MICROS + queueDelayMicros;
+        : PING_INTERVAL_MICROS + congestion.getQueueDelayMicros();
   }
 
   private long getIntervalMicros() {

@@ -7,7 +7,10 @@ import app.dunhollow.db.transport.path.HostPaths;
 import app.dunhollow.db.transport.path.PathSet;
 import app.dunhollow.db.transport.recovery.RttEstimator;
 
-/** Passes what an initiator's session measures to the {@link HostPaths} of its machine. */
+/**
+ * Passes what an initiator's session measures to its machine's {@link HostPaths} or {@link
+ * FleetPaths}.
+ */
 final class PathReporter {
   /** A least round trip that has lasted this long has had several samples. */
   private static final long PERSISTENCE_MICROS = 20_000_000;
@@ -18,6 +21,7 @@ final class PathReporter {
   private final PathSet paths;
   private final Liveness liveness;
   private long reportedMicros;
+  private long fleetRoundTripMicros = FleetPaths.UNKNOWN;
   private int reportedSampleCount;
   private boolean reportedReliable;
   private long persistenceMicros = Long.MAX_VALUE;
@@ -33,9 +37,25 @@ final class PathReporter {
 
   /** Call it after each packet. */
   void reportChanges(long nowMicros) {
-    if (!rtt.hasSample()) {
-      return;
+    if (context.followsPeers().get()) {
+      reportFleetPath(nowMicros);
+    } else if (rtt.hasSample()) {
+      reportHostPath(nowMicros);
     }
+  }
+
+  private void reportFleetPath(long nowMicros) {
+    if (rtt.getMinMicros() != reportedMicros) {
+      reportedMicros = rtt.getMinMicros();
+      fleetRoundTripMicros = context.fleetPaths().recordRoundTrip(peer, reportedMicros);
+    }
+    if (fleetRoundTripMicros != FleetPaths.UNKNOWN && pollSample()) {
+      liveness.getCongestion().markFleetPath();
+      liveness.getCongestion().recordDelay(rtt.getLatestMicros() - fleetRoundTripMicros, nowMicros);
+    }
+  }
+
+  private void reportHostPath(long nowMicros) {
     if (rtt.getMinMicros() != reportedMicros || paths.isReliable() != reportedReliable) {
       persistenceMicros = nowMicros + PERSISTENCE_MICROS;
       reportPath(false);
@@ -45,15 +65,21 @@ final class PathReporter {
       persistenceMicros = Long.MAX_VALUE;
       reportPath(true);
     }
-    if (rtt.getSampleCount() != reportedSampleCount) {
-      reportedSampleCount = rtt.getSampleCount();
-      context.policy().recordHostAnswer(peer, rtt.getLatestMicros(), true);
+    if (pollSample()) {
+      long delayMicros = context.policy().recordHostAnswer(peer, rtt.getLatestMicros(), true);
+      liveness.getCongestion().recordDelay(delayMicros, nowMicros);
     }
+  }
+
+  private boolean pollSample() {
+    boolean sampled = rtt.getSampleCount() != reportedSampleCount;
+    reportedSampleCount = rtt.getSampleCount();
+    return sampled;
   }
 
   /** Returns whether the least round trip may include a queue, so that it is not the path's. */
   private boolean hasQueue(long nowMicros) {
-    return liveness.isHostBusy(nowMicros)
+    return liveness.getCongestion().isHostBusy(nowMicros)
         || rtt.getLatestMicros()
             > Math.min(reportedMicros * 5 / 4, RttEstimator.MAX_UNCONGESTED_MICROS);
   }

@@ -28,7 +28,7 @@ final class Session implements PathFinder.Listener {
   /** A responder that has heard only the handshake may be facing a replay or a one-way cut. */
   static final long CONFIRMATION_TIMEOUT_MICROS = 6_000_000;
 
-  /** The same for a flight with a round trip hint, whose confirmation may wait in a long queue. */
+  /** Covers a queue of 6 s at each of two hosts. */
   private static final long LATE_CONFIRMATION_TIMEOUT_MICROS = 12_000_000;
 
   /** Later attempts start a new session, because this one may end before their confirmation. */
@@ -67,6 +67,7 @@ final class Session implements PathFinder.Listener {
   private @Nullable PathReporter pathReporter;
   private List<NetworkPath> usedPaths = List.of();
   private long clockOffsetMillis;
+  private long confirmationTimeoutMicros = CONFIRMATION_TIMEOUT_MICROS;
   private long confirmationMicros;
   private long lastInitiationMicros;
   private long responseDueMicros = Long.MIN_VALUE;
@@ -150,9 +151,10 @@ final class Session implements PathFinder.Listener {
       HostPaths.Path knownPath = search.findHostPath();
       limitRepairs(knownPath == null ? rtt.getMinMicros() : knownPath.roundTripMicros());
       liveness.getHeartbeats().askAtOnce();
+      liveness.getCongestion().recordDelay(context.policy().getQueueDelayMicros(), startMicros);
       context.policy().recordHostSession();
       if (!search.isFirstRound()) {
-        liveness.assumeCongestion(startMicros);
+        liveness.getCongestion().assumeCongestion(startMicros);
       }
     }
     pathReporter = new PathReporter(context, peer.id(), rtt, paths, liveness);
@@ -183,6 +185,11 @@ final class Session implements PathFinder.Listener {
   /** Lets the responder's first packet wait for data. Call it before the first initiation. */
   void delayResponse() {
     responseDueMicros = startMicros + RESPONSE_DELAY_MICROS;
+  }
+
+  /** For an initiator that keeps its session while a queue delays all answers. */
+  void allowLateConfirmation() {
+    confirmationTimeoutMicros = LATE_CONFIRMATION_TIMEOUT_MICROS;
   }
 
   /** Returns whether a repeated handshake belongs to this session. Needs no lock. */
@@ -390,9 +397,9 @@ final class Session implements PathFinder.Listener {
 
   /** Returns when to check again. */
   private long awaitConfirmation(long nowMicros) {
-    long timeoutMicros = startMicros + getConfirmationTimeoutMicros();
+    long timeoutMicros = startMicros + confirmationTimeoutMicros;
     if (nowMicros >= timeoutMicros || liveness.isSuspected()) {
-      close("Session not confirmed within " + getConfirmationTimeoutMicros() / 1_000 + " ms");
+      close("Session not confirmed within " + confirmationTimeoutMicros / 1_000 + " ms");
     }
     if (codec.getSentCount() == 0 && responseDueMicros != Long.MIN_VALUE && !usedPaths.isEmpty()) {
       if (nowMicros < responseDueMicros) {
@@ -403,17 +410,12 @@ final class Session implements PathFinder.Listener {
     return timeoutMicros;
   }
 
-  private long getConfirmationTimeoutMicros() {
-    return responseDueMicros == Long.MIN_VALUE
-        ? CONFIRMATION_TIMEOUT_MICROS
-        : LATE_CONFIRMATION_TIMEOUT_MICROS;
-  }
-
   /** Returns when to check again. */
   private long updateLiveness(long nowMicros) {
     Liveness.State previous = liveness.getState();
-    liveness.updateTimeout(nowMicros);
-    sender.setHostBusy(liveness.isBusy());
+    PeerCongestion congestion = liveness.getCongestion();
+    congestion.updateTimeout(nowMicros);
+    sender.setHostBusy(congestion.isBusy(), congestion.getQueueDelayMicros() > 0);
     liveness.updateState(sender.getOverdueMicros(), paths, nowMicros);
     Liveness.State state = liveness.getState();
     if (state == Liveness.State.EXPIRED || (liveness.isSuspected() && streams.isEmpty())) {
@@ -435,7 +437,7 @@ final class Session implements PathFinder.Listener {
     boolean awaitsBacklog = exchange.getBarrier().isAwaited();
     if (pathFinder != null) {
       // Further sockets would only add to the queues of a busy host.
-      boolean awaitsBusyHost = liveness.isBusy() && !suspected && !usedPaths.isEmpty();
+      boolean awaitsBusyHost = congestion.isBusy() && !suspected && !usedPaths.isEmpty();
       pathFinder.setSearching(state != Liveness.State.HEALTHY && !awaitsBusyHost);
       pathFinder.setSuspendedHost(suspected && awaitsBacklog ? peer.id() : null);
     }
@@ -472,7 +474,7 @@ final class Session implements PathFinder.Listener {
             liveness.getPingMicros(),
             liveness.getLastRequestMicros()
                 + BacklogBarrier.REQUEST_INTERVAL_MICROS
-                + context.policy().getQueueDelayMicros())
+                + liveness.getCongestion().getQueueDelayMicros())
         : liveness.getPingMicros();
   }
 
@@ -492,8 +494,7 @@ final class Session implements PathFinder.Listener {
       close("The clock has jumped by " + (offsetMillis - clockOffsetMillis) + " ms");
     } else if (liveness.wasPaused(nowMicros)
         || (!confirmed
-            && nowMicros - startMicros
-                > getConfirmationTimeoutMicros() + Liveness.MIN_OVERDUE_MICROS)) {
+            && nowMicros - startMicros > confirmationTimeoutMicros + Liveness.MIN_OVERDUE_MICROS)) {
       close("This process was paused");
     } else if (codec.getSentCount() >= PacketCodec.MAX_PACKET_COUNT) {
       close("The session has sent its limit of " + PacketCodec.MAX_PACKET_COUNT + " packets");

@@ -24,6 +24,7 @@ record SessionContext(
     SessionTable acceptedSessions,
     SharedBottlenecks bottlenecks,
     ValidatedAddresses validatedAddresses,
+    FleetPaths fleetPaths,
     AtomicLong unauthorizedBytes,
     AtomicBoolean followsPeers,
     AtomicReference<HandshakeAdmission> admission) {

@@ -29,6 +29,7 @@ import app.dunhollow.db.transport.recovery.SharedBottlenecks;
 import app.dunhollow.db.transport.socket.BufferBudget;
 import app.dunhollow.db.transport.stream.MultiplexedStream;
 import app.dunhollow.db.transport.stream.PeerContext;
+import app.dunhollow.db.transport.wire.DialPurpose;
 import app.dunhollow.db.transport.wire.Ticket;
 import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
@@ -95,6 +96,7 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
             new SessionTable(),
             new SharedBottlenecks(),
             new ValidatedAddresses(),
+            new FleetPaths(),
             new AtomicLong(),
             new AtomicBoolean(),
             new AtomicReference<>(
@@ -292,6 +294,10 @@ public final class SessionNetwork implements PeerNetwork, AutoCloseable {
             session.delayResponse();
             session.limitRepairs(
                 accepted.lastPart().getRoundTripHint() * InitiationWriter.ROUND_TRIP_HINT_MICROS);
+          }
+          if (accepted.lastPart().getRoundTripHint() > 0
+              || accepted.lastPart().getPurpose() == DialPurpose.DIAL_PURPOSE_FLEET) {
+            session.allowLateConfirmation();
           }
           if (accepted.lastPart().getParallel()) {
             session.expectParallelPaths();
