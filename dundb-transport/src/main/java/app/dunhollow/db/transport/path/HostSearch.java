@@ -39,8 +39,11 @@ final class HostSearch {
   /** A new socket resolves the name again, and moves on to its next IP address. */
   private static final int ATTEMPTS_PER_SOCKET = 8;
 
-  /** A replaced socket, and a first connection, wait this long for a late answer. */
-  private static final long LATE_ANSWER_MICROS = 7_000_000;
+  /** A replaced socket stays open for this long after its last probe, for a late answer. */
+  private static final long LATE_ANSWER_MICROS = 10_000_000;
+
+  /** The first connection of a search waits for a queue, and so measures it. */
+  private static final long FIRST_CONNECT_TIMEOUT_MICROS = 7_000_000;
 
   private final Object lock;
   private final ChannelSearch search;
@@ -267,7 +270,7 @@ final class HostSearch {
     }
     int connectionNumber = budget.countConnection();
     if (attemptCount == 1) {
-      timeoutMicros = Math.max(timeoutMicros, LATE_ANSWER_MICROS);
+      timeoutMicros = Math.max(timeoutMicros, FIRST_CONNECT_TIMEOUT_MICROS);
     } else if (connectionNumber % LONG_TIMEOUT_FACTOR == 0) {
       timeoutMicros *= LONG_TIMEOUT_FACTOR;
     }
