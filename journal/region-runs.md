@@ -210,3 +210,9 @@ An idle connection also costs a host 0.5 packets a second, which is two thirds o
 
 **The question:** is the queue of seconds in the hosts' network, in the generators' or in the hosts' processes, and does a third of the region reproduce the collapse? Three hosts and nine generators
 get a third of the groups and of the load, so each host has the same work as before. Every machine pings every host each 2 s. If that reproduces it, candidates can be tried at a third of the cost, before the full size.
+
+It did not collapse. Commit 7a485dab ran on EPYC 9005 without steal: the join's p99 was 1.2-1.7 s while one of the three hosts was cut off, and convergence took 5.0 s at the p99 after a 20 s outage, and 30 s after a restart of all hosts.
+Pings stayed below 20 ms, and reached 340 ms during the restart, when a host's own queue delay was 6.3 s. So in this run the long queue was inside the host. The collapse needs slower processors, or devices that have several owners.
+After the restart, 4% of operations stayed unfinished because of the generator: it never closed the UDP sockets that a storm had made it open, and so had no descriptors for TCP. It now closes them.
+
+**The next question** is whether the device's backoff and the host's handshake throttle end the collapse at full size, and what each further event of the target then costs.
