@@ -87,6 +87,8 @@ Now a result's inputs are the columns that its own assignment and the statement'
 
 The results still shared one version, which follows the latest input of any of them. A device that converted a late increment thus rewrote `minutes` too, and replaced an edit of it that
 it had not received (seed 233). Each result now follows its own inputs. A stale run can then win one result's tie and lose the mark's, so a merge of two marks also compares the values.
+The values of a derived row had the same fault, and so had its seed, which a later statement takes for an input. Giving computed values the lowest version was rejected: a stale run could then win
+for good once a newer version has edited the source.
 
 ## A result that is written again
 

@@ -195,6 +195,34 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertFirstRows("SELECT duration, points FROM tasks", "[[7, 20]]");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, duration, ''",
+    "true, duration, ''",
+    "true, duration * 60, ''",
+    "false, duration * 60, ''",
+    "false, duration, ; UPDATE times SET time = time + 1",
+    "true, duration, ; UPDATE times SET time = time + 1"
+  })
+  void lateInputOfADerivedRowKeepsAConcurrentEditOfAnotherValue(
+      boolean receivesRun, String term, String laterSql) {
+    executeSynced("ALTER TABLE tasks ADD tag DEFAULT 'a'");
+    String sql =
+        "CREATE TABLE times (id TEXT PRIMARY KEY, time, tag); INSERT INTO times SELECT id, %s, tag FROM tasks%s"
+            .formatted(term, laterSql);
+    first.migrate("times", sql);
+    if (receivesRun) {
+      second.receiveFrom(first);
+    }
+    first.execute("UPDATE times SET time = 7");
+    clock.wallMillis += 5_000;
+    second.execute("UPDATE tasks SET tag = 'b'");
+    second.migrate("times", sql);
+    second.migrateLateRows();
+
+    assertFirstRows("SELECT time, tag FROM times", "[[7, b]]");
+  }
+
   /** Each earlier migration of the second device raises the revisions of its run. */
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "2, 1000", "2, -1000"})

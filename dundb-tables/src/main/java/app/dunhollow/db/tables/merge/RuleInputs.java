@@ -117,9 +117,12 @@ public final class RuleInputs {
    * Returns only the inputs of the output {@code storedId} of an UPDATE. They have no valid salt.
    */
   public RuleInputs selectOutput(String storedId) {
-    return rule.outputIds().size() == 1
-        ? this
-        : new RuleInputs(rule, markColumnId, table, state, rule.listInputsOf(storedId));
+    return rule.outputIds().size() == 1 ? this : selectInputs(rule.listInputsOf(storedId));
+  }
+
+  /** Returns only the inputs {@code storedIds}. They have no valid salt. */
+  public RuleInputs selectInputs(Collection<String> storedIds) {
+    return new RuleInputs(rule, markColumnId, table, state, storedIds);
   }
 
   /** Returns the mark of a visible row, or null. */
@@ -239,8 +242,36 @@ public final class RuleInputs {
         .createNext(0, author, getSalt());
   }
 
-  /** Returns the highest of {@code held}, the earlier inputs and the row's insert. */
-  public Version findVersionToExceed(Version held) {
+  /**
+   * Returns the cell that gives one output the value of {@code computed}, or null if {@code held}
+   * can stay. It follows only that output's {@code own} inputs and {@code floor}, so that a late
+   * input of another output does not make it replace a concurrent edit.
+   */
+  public @Nullable Cell createResult(
+      RuleInputs own, @Nullable Cell held, Version floor, Cell computed) {
+    if (isPending() && own.getBasis().equals(getBasis())) {
+      return computed;
+    }
+    Version highest = floor;
+    if (held != null && MigrationStage.isResult(held.version())) {
+      if (MigrationStage.getStage(held.version()) == rule.stage()
+          && held.version().isAfter(own.getBasis())
+          && Objects.equals(held.value(), computed.value())) {
+        return null;
+      }
+      highest = Version.max(floor, held.version());
+    } else if (!isPending() && held != null) {
+      return null;
+    }
+    return new Cell(own.createNextVersion(highest, computed.version()), computed.value());
+  }
+
+  /** Returns the first version like {@code model} after these inputs and {@code floor}. */
+  public Version createNextVersion(Version floor, Version model) {
+    return findVersionToExceed(floor).createNext(0, model.author(), model.salt());
+  }
+
+  private Version findVersionToExceed(Version held) {
     return Version.max(
         held, Version.max(getBasis(), Version.max(state.base().version(), state.base().floor())));
   }

@@ -25,7 +25,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -93,7 +92,12 @@ final class ColumnResults {
         skippedOutputs |= RuleInputs.toOutputBit(rule, output.getValue());
       } else if (!hasFinalResult(state, inputs, output.getValue())) {
         Cell replaced = state.findVisibleCell(output.getValue());
-        Cell result = createResult(inputs, output.getValue(), replaced, new Cell(version, value));
+        Cell result =
+            inputs.createResult(
+                inputs.selectOutput(output.getValue()),
+                replaced,
+                Version.ZERO,
+                new Cell(version, value));
         if (result != null) {
           cells.put(output.getValue(), result);
           if (replaced != null && inputs.isEarlier(replaced.version())) {
@@ -110,31 +114,6 @@ final class ColumnResults {
     return cells.isEmpty()
         ? List.of()
         : List.of(new RowUpdate(table.getId(), key, new RowState(Base.NONE, cells), overwritten));
-  }
-
-  /**
-   * Returns the cell that gives the output {@code storedId} the value of {@code computed}, or null
-   * if {@code held} can stay. It follows only that output's own inputs, so that a late input of
-   * another output does not make it replace a concurrent edit.
-   */
-  private @Nullable Cell createResult(
-      RuleInputs inputs, String storedId, @Nullable Cell held, Cell computed) {
-    RuleInputs own = inputs.selectOutput(storedId);
-    if (inputs.isPending() && own.getBasis().equals(inputs.getBasis())) {
-      return computed;
-    }
-    boolean holdsResult = held != null && MigrationStage.isResult(held.version());
-    Version heldVersion = holdsResult ? requireNonNull(held).version() : Version.ZERO;
-    boolean isCurrent =
-        holdsResult
-            && MigrationStage.getStage(heldVersion) == rule.stage()
-            && heldVersion.isAfter(own.getBasis())
-            && Objects.equals(requireNonNull(held).value(), computed.value());
-    return isCurrent || (!inputs.isPending() && !holdsResult)
-        ? null
-        : new Cell(
-            own.findVersionToExceed(heldVersion).createNext(0, author, computed.version().salt()),
-            computed.value());
   }
 
   /** Returns whether an app has written the output after the inputs that may replace it. */

@@ -48,6 +48,7 @@ final class RuleEvaluator implements AutoCloseable {
   private final Catalog catalog;
   private final String sourceName;
   private final Map<String, @Nullable Object> absentValues = new HashMap<>();
+  private final Map<String, Collection<String>> inputsByOutput = new HashMap<>();
   private final String insertSql;
   private final List<String> conditions;
   private final List<String> collations;
@@ -158,6 +159,22 @@ final class RuleEvaluator implements AutoCloseable {
             "select a normalized key, such as lower(value)");
       }
     }
+  }
+
+  /**
+   * Returns the stored ids of the inputs that an INSERT can read for its output {@code storedId}.
+   * Unless its query is a {@link CopySelect}, these are all inputs.
+   */
+  Collection<String> listInputsOf(String storedId) {
+    return inputsByOutput.computeIfAbsent(storedId, this::findInputs);
+  }
+
+  private Collection<String> findInputs(String storedId) {
+    CopySelect select = CopySelect.parse(rule.sql(), catalog.getTable(rule.source().name()));
+    int index = new ArrayList<>(rule.outputIds().values()).indexOf(storedId);
+    return select == null || select.terms().size() != rule.outputIds().size()
+        ? rule.inputIds().values()
+        : rule.listInputsIn(select.terms().get(index));
   }
 
   /** Returns what the source column {@code columnId} shows in a row without a value. */

@@ -110,18 +110,17 @@ final class TableResults {
         (key, values) -> {
           RowState held = requireNonNull(heldStates.get(key));
           Base base =
-              canInsert(held)
-                  ? createSeed(held, version, rule.isDistinct() ? values : Collections.emptyMap())
-                  : Base.NONE;
+              canInsert(held) ? createDerivedSeed(held, version, values, inputs) : Base.NONE;
           Map<String, Cell> cells = new LinkedHashMap<>();
           if (!rule.isDistinct() && (base.hasRow() || isOwnResult(held))) {
             keys.writeBytes(key);
             values.put(markColumnId, KeptResults.hashKey(sourceKey));
             values.forEach(
                 (storedId, value) -> {
+                  Cell cell = new Cell(version, value);
                   if (base.hasRow()
                       || replacesCell(held.findVisibleCell(storedId), value, inputs)) {
-                    cells.put(storedId, new Cell(version, value));
+                    cells.compute(storedId, (id, unused) -> createResult(held, id, cell, inputs));
                   }
                 });
           }
@@ -187,6 +186,32 @@ final class TableResults {
       }
     }
     return updates;
+  }
+
+  private @Nullable Cell createResult(
+      RowState held, String storedId, Cell computed, RuleInputs inputs) {
+    if (storedId.equals(markColumnId)) {
+      return computed;
+    }
+    Cell cell = held.cells().get(storedId);
+    // The cells under a tombstone are not visible, so they are exceeded but never kept.
+    boolean isHidden = !held.isVisible() && cell != null && isOwnVersion(held, cell.version());
+    return inputs.createResult(
+        inputs.selectInputs(evaluator.listInputsOf(storedId)),
+        held.isVisible() ? held.findVisibleCell(storedId) : null,
+        isHidden ? requireNonNull(cell).version() : held.base().anchor(),
+        computed);
+  }
+
+  /** A later rule takes the seed for an input of each value, so it follows none of the edits. */
+  private Base createDerivedSeed(
+      RowState held, Version version, Map<String, @Nullable Object> values, RuleInputs inputs) {
+    return rule.isDistinct()
+        ? createSeed(held, version, values)
+        : createSeed(
+            held,
+            inputs.selectInputs(List.of()).createNextVersion(held.base().anchor(), version),
+            Collections.emptyMap());
   }
 
   private static boolean replacesCell(

@@ -124,10 +124,15 @@ public record RowRule(
       }
     }
     text.append(' ').append(tokens.readRemainingText());
+    return listInputsIn(text.toString());
+  }
+
+  /** Returns the stored ids of the inputs that {@code fragment}, a part of the statement, names. */
+  public Set<String> listInputsIn(String fragment) {
     Map<String, String> storedIds = new HashMap<>(inputIds);
     storedIds
         .keySet()
-        .retainAll(GeneratedColumn.addInputs(source, StatementNames.listNames(text.toString())));
+        .retainAll(GeneratedColumn.addInputs(source, StatementNames.listNames(fragment)));
     return new HashSet<>(storedIds.values());
   }
 
