@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.row;
 
+import java.math.BigInteger;
+
 /**
  * Orders a write relative to the named migrations. The stage is in the high bits of its version's
  * salt, so commits and snapshots carry it; see docs/format-tables.md.
@@ -64,11 +66,15 @@ public final class MigrationStage {
 
   /** Returns the version that a write of {@code stage} must exceed to replace {@code held}. */
   public static Version addEditMargin(Version held, int stage) {
-    return isResult(held)
-            && !isStep(stage)
-            && stage > getStage(held)
-            && held.timestamp() < Long.MAX_VALUE - EDIT_MARGIN_MILLIS
+    if (!isResult(held) || isStep(stage) || stage <= getStage(held)) {
+      return held;
+    }
+    return held.timestamp() < Long.MAX_VALUE - EDIT_MARGIN_MILLIS
         ? held.createNext(held.timestamp() + EDIT_MARGIN_MILLIS, held.author(), held.salt())
-        : held;
+        : new Version(
+            Long.MAX_VALUE,
+            held.overflow().add(BigInteger.valueOf(EDIT_MARGIN_MILLIS)),
+            held.author(),
+            held.salt());
   }
 }
