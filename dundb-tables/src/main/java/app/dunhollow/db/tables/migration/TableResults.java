@@ -1,5 +1,6 @@
 package app.dunhollow.db.tables.migration;
 
+import app.dunhollow.db.tables.row.RetainedRow;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -225,9 +226,15 @@ final class TableResults {
         : inputs.isPending() && inputs.isNewerInput(value, held.version());
   }
 
-  /** Returns whether {@code held} has no row, and no delete by an app that knew the migration. */
+  /**
+   * Returns whether {@code held} has no row, and no delete by an app that knew the migration or by
+   * a later DELETE. Another run can have withdrawn the row at a higher stage.
+   */
   private boolean canInsert(RowState held) {
-    return !held.isVisible() && MigrationStage.getStage(held.base().version()) <= rule.stage();
+    Version version = held.base().version();
+    return !held.isVisible()
+        && (MigrationStage.getStage(version) <= rule.stage()
+            || (MigrationStage.isResult(version) && !RetainedRow.isDerived(version)));
   }
 
   private boolean isOwnResult(RowState held) {
