@@ -100,6 +100,12 @@ A result gets a new version when another run's statement replaces it, or when a 
 | Flag a repetition in the version's salt | Not built. The flag must pass through each later rule, and it would hide a late input that a device without that rule had converted. |
 | **The mark has a hash of each input that is a result** | It costs 8 bytes per such input, in rules with several inputs. A result whose value does change counts like an older version's write. |
 
+## A derived row that a stale run deletes
+
+A late edit can make a source row derive nothing, and its conversion deletes the derived row. If the older version had meanwhile edited it back, that row was derived again, unless a newer version had edited the source too (seed 580).
+The newer run's cells survive under the tombstone, so a seed now restores them. Keeping all values under it was rejected, because they would outlive a purge.
+The same search found that another run's tombstone blocked a row if its stage was higher (seed 339), and that an edit had no margin over a result at the highest timestamp (seed 471).
+
 ## Runs at different revisions
 
 A conversion in place is a rebuild. If one device had run another migration first, its run had higher revisions, and its rebuild undid the other run's next statement, a column rename. The column that

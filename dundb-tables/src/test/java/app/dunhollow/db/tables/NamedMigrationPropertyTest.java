@@ -16,6 +16,7 @@ import java.util.Random;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Devices write, upgrade and sync in a random order, by commits and snapshots and under wrong
@@ -86,6 +87,7 @@ class NamedMigrationPropertyTest {
 
   @ParameterizedTest
   @MethodSource(Seeds.SOURCE)
+  @ValueSource(longs = {169, 203, 233, 339, 471, 580})
   void runsWithOtherStatementsOfEqualEffectCoincide(long seed, @TempDir Path directory)
       throws SQLException {
     variesStatements = true;

@@ -223,6 +223,58 @@ class NamedMigrationVersionTest extends TwoDeviceFixture {
     assertFirstRows("SELECT time, tag FROM times", "[[7, b]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, duration FROM tasks WHERE duration > 0",
+        "SELECT tasks.id, value FROM tasks, json_each(json_array(duration)) WHERE value > 0"
+      })
+  void runWithAnOutdatedInputDeletesNoDerivedRow(String query) {
+    String sql = "CREATE TABLE times (task_id, duration); INSERT INTO times " + query;
+    first.migrate("times", sql);
+    second.execute("UPDATE tasks SET duration = 0");
+    first.receiveFrom(second);
+    first.migrateLateRows();
+    clock.wallMillis += 5_000;
+    second.execute("UPDATE tasks SET duration = 2");
+    second.migrate("times", sql);
+    second.execute("UPDATE tasks SET duration = -1");
+
+    assertFirstRows("SELECT task_id, duration FROM times", "[[cat, 2]]");
+  }
+
+  @Test
+  void rowThatARunAtAHigherStageHasWithdrawnIsDerivedAgain() {
+    String sql =
+        "CREATE TABLE times (id TEXT PRIMARY KEY); INSERT INTO times SELECT id FROM tasks WHERE duration > 0";
+    first.execute("UPDATE tasks SET duration = 0");
+    second.migrate("notes", "CREATE TABLE notes (body)");
+    second.migrate("times", sql);
+    second.receiveFrom(first);
+    second.migrateLateRows();
+    clock.wallMillis += 5_000;
+    first.execute("UPDATE tasks SET duration = 2");
+    first.migrate("times", sql);
+
+    assertFirstRows("SELECT id FROM times", "[[cat]]");
+  }
+
+  @Test
+  void editOutranksACorrectedResultAtTheHighestTimestamp() {
+    clock.wallMillis = Long.MAX_VALUE;
+    executeSynced("UPDATE tasks SET duration = 2");
+    first.migrate("units", TO_SECONDS);
+    second.migrate("units", TO_SECONDS.replace("duration * 60", "60 * duration"));
+    // The run of the lower id is the effective one.
+    TestDevice editor = first.id.compareTo(second.id) < 0 ? first : second;
+    TestDevice other = editor == first ? second : first;
+    other.receiveFrom(editor);
+    other.migrateLateRows();
+    editor.execute("UPDATE tasks SET duration = 7");
+
+    assertFirstRows("SELECT duration FROM tasks", "[[7]]");
+  }
+
   /** Each earlier migration of the second device raises the revisions of its run. */
   @ParameterizedTest
   @CsvSource({"1, 0", "2, 0", "3, 0", "4, 0", "2, 1000", "2, -1000"})

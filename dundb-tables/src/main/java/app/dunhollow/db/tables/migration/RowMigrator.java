@@ -233,7 +233,7 @@ public final class RowMigrator implements AutoCloseable {
   }
 
   private TableResults createTableResults(RowRule rule) {
-    return new TableResults(rule, store.getRows(rule.targetId()), getEvaluator(rule), author);
+    return new TableResults(rule, store.getRows(rule.targetId()), this::getEvaluator, author);
   }
 
   private RuleEvaluator getEvaluator(RowRule rule) {

@@ -169,12 +169,26 @@ final class RuleEvaluator implements AutoCloseable {
     return inputsByOutput.computeIfAbsent(storedId, this::findInputs);
   }
 
-  private Collection<String> findInputs(String storedId) {
+  /** Returns this INSERT without its WHERE clause, or null unless it is a {@link CopySelect}. */
+  @Nullable RowRule createUnconditionalRule() {
+    CopySelect select = parseSelect();
+    return select == null
+        ? null
+        : rule.withSql(
+            String.format(
+                "SELECT %s\nFROM %s AS %s",
+                String.join("\n, ", select.terms()), sourceName, select.alias()));
+  }
+
+  private @Nullable CopySelect parseSelect() {
     CopySelect select = CopySelect.parse(rule.sql(), catalog.getTable(rule.source().name()));
+    return select != null && select.terms().size() == rule.outputIds().size() ? select : null;
+  }
+
+  private Collection<String> findInputs(String storedId) {
+    CopySelect select = parseSelect();
     int index = new ArrayList<>(rule.outputIds().values()).indexOf(storedId);
-    return select == null || select.terms().size() != rule.outputIds().size()
-        ? rule.inputIds().values()
-        : rule.listInputsIn(select.terms().get(index));
+    return select == null ? rule.inputIds().values() : rule.listInputsIn(select.terms().get(index));
   }
 
   /** Returns what the source column {@code columnId} shows in a row without a value. */

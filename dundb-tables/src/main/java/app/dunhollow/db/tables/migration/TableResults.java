@@ -1,6 +1,5 @@
 package app.dunhollow.db.tables.migration;
 
-import app.dunhollow.db.tables.row.RetainedRow;
 import static java.util.Objects.requireNonNull;
 
 import app.dunhollow.db.core.crypto.Hashes;
@@ -15,6 +14,7 @@ import app.dunhollow.db.tables.row.Base;
 import app.dunhollow.db.tables.row.BinaryWriter;
 import app.dunhollow.db.tables.row.Cell;
 import app.dunhollow.db.tables.row.MigrationStage;
+import app.dunhollow.db.tables.row.RetainedRow;
 import app.dunhollow.db.tables.row.RowKeys;
 import app.dunhollow.db.tables.row.RowState;
 import app.dunhollow.db.tables.row.Version;
@@ -32,7 +32,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,14 +48,20 @@ final class TableResults {
 
   private final RowRule rule;
   private final TableRows target;
+  private final Function<RowRule, RuleEvaluator> getEvaluator;
   private final RuleEvaluator evaluator;
   private final MachineId author;
   private final String markColumnId;
 
-  TableResults(RowRule rule, TableRows target, RuleEvaluator evaluator, MachineId author) {
+  TableResults(
+      RowRule rule,
+      TableRows target,
+      Function<RowRule, RuleEvaluator> getEvaluator,
+      MachineId author) {
     this.rule = rule;
     this.target = target;
-    this.evaluator = evaluator;
+    this.getEvaluator = getEvaluator;
+    evaluator = getEvaluator.apply(rule);
     this.author = author;
     markColumnId = rule.createMarkColumnId();
   }
@@ -93,7 +101,12 @@ final class TableResults {
           inputs.getMark() == null && !inputs.isEarlier(state.base().version())
               ? KeptResults.findOmittedKeys(rule, state, outdatedKeys)
               : outdatedKeys;
-      return deletedKeys == null ? List.of() : listDeletes(sourceKey, deletedKeys);
+      List<RowUpdate> updates =
+          listDeletes(sourceKey, deletedKeys == null ? Set.of() : deletedKeys);
+      for (ByteString key : RuleInputs.listTargetKeys(inputs.getMark())) {
+        Optional.ofNullable(restoreRow(sourceKey, state, key)).ifPresent(updates::add);
+      }
+      return updates;
     }
     Map<ByteString, Map<String, @Nullable Object>> results = evaluateRow(sourceKey, state);
     outdatedKeys.removeAll(results.keySet());
@@ -187,6 +200,32 @@ final class TableResults {
       }
     }
     return updates;
+  }
+
+  /**
+   * Restores the row {@code key} if a run with older inputs has deleted it. An app has edited the
+   * source since, so the newer run's values come from under the tombstone. Only those that the
+   * newer inputs have not changed are computed again.
+   */
+  private @Nullable RowUpdate restoreRow(ByteString sourceKey, RowState state, ByteString key) {
+    RowState held = target.readState(key);
+    Cell origin = held.cells().get(markColumnId);
+    if (origin == null || !canInsert(held) || !MigrationStage.isResult(held.base().version())) {
+      return null;
+    }
+    Version version =
+        held.base().version().createNext(0, author, MigrationStage.addToSalt(rule.stage(), 0));
+    Map<String, Cell> cells = new LinkedHashMap<>();
+    RowRule unconditional = evaluator.createUnconditionalRule();
+    if (unconditional != null) {
+      new TableResults(unconditional, target, getEvaluator, author)
+          .evaluateRow(sourceKey, state)
+          .values()
+          .forEach(
+              values -> values.forEach((id, value) -> cells.put(id, new Cell(version, value))));
+      cells.keySet().removeAll(held.cells().keySet());
+    }
+    return createUpdate(key, createSeed(held, version, Collections.emptyMap()), cells);
   }
 
   private @Nullable Cell createResult(

@@ -87,6 +87,24 @@ public record RowRule(
     return MARK_PREFIX + Integer.toHexString(id.asReadOnlyByteBuffer().getInt());
   }
 
+  /** Returns this rule with another statement over the same columns. */
+  public RowRule withSql(String newSql) {
+    return new RowRule(
+        id,
+        stage,
+        kind,
+        newSql,
+        sourceId,
+        source,
+        inputIds,
+        targetId,
+        target,
+        outputIds,
+        isDistinct,
+        ignoresConflicts,
+        fillsNewTable);
+  }
+
   /** Returns this UPDATE with only the outputs {@code keptIds}. */
   RowRule withOutputs(Map<String, String> keptIds) {
     return new RowRule(
