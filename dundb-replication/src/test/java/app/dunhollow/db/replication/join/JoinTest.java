@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JoinTest {
   /** The time that 500 KB take at the greatest initial rate over UDP, 25 Mbit/s. */
@@ -172,13 +173,7 @@ class JoinTest {
   @Test
   void hostDefersAJoinUntilTheInvitationsRecordArrives() {
     TestGroup group = new TestGroup(3, 50);
-    group.waitUntilQuiet();
-    group.partition(List.of(group.founder), group.hosts);
-    group.founder.writeRow("written before the invitation");
-    TestMachine joiner = group.startJoin(group.founder.createInvitation());
-    group.partition(List.of(group.founder), List.of(joiner));
-    group.waitUntilQuiet();
-    assertRefusesWrites(joiner);
+    TestMachine joiner = startJoinOfIsolatedInviter(group);
 
     group.network.healLinks(group.founder.transport, group.hosts.get(2).transport);
 
@@ -187,6 +182,18 @@ class JoinTest {
     group.assertWithin(
         5_000, () -> group.hosts.get(2).getReceivedBytes(group.founder) > receivedBytes);
     group.assertWithin(1_000, joiner::isWritable);
+    assertThat(joiner.disk.getRows()).contains("written before the invitation");
+  }
+
+  @Test
+  @ExpectedToFail("After an outage, a device's hosts take turns in its retry budget")
+  void deferredJoinEndsTwoSecondsAfterTheInviterCanReachItsLastHost() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine joiner = startJoinOfIsolatedInviter(group);
+
+    group.network.healLinks(group.founder.transport, group.hosts.get(2).transport);
+
+    group.assertWithin(2_000, joiner::isWritable);
     assertThat(joiner.disk.getRows()).contains("written before the invitation");
   }
 
@@ -354,5 +361,16 @@ class JoinTest {
                 group.getLink(peer, joiner).getByteCount()
                     + group.getLink(joiner, peer).getByteCount())
         .sum();
+  }
+
+  private static TestMachine startJoinOfIsolatedInviter(TestGroup group) {
+    group.waitUntilQuiet();
+    group.partition(List.of(group.founder), group.hosts);
+    group.founder.writeRow("written before the invitation");
+    TestMachine joiner = group.startJoin(group.founder.createInvitation());
+    group.partition(List.of(group.founder), List.of(joiner));
+    group.waitUntilQuiet();
+    assertRefusesWrites(joiner);
+    return joiner;
   }
 }

@@ -19,6 +19,10 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class NotesGroup {
   private static final int TOPIC_COUNT = 50;
+
+  /** More would exceed the setup's timeout on a machine of eight cores. */
+  private static final int MAX_CONCURRENT_JOIN_COUNT = 40;
+
   private static final List<String> SCHEMA =
       List.of(
           "CREATE TABLE notes (id TEXT PRIMARY KEY NOT NULL, author TEXT, topic_id TEXT)",
@@ -42,11 +46,13 @@ final class NotesGroup {
     return commitCount.get();
   }
 
-  /** Joins all {@code devices} at once, and writes one note on each. */
+  /** Joins all {@code devices}, and writes one note on each. */
   void addMembers(List<EmulatedDevice> devices, Random random) {
-    Tasks.runInParallel(
-        devices,
-        device -> {
+    Tasks.runOnThreads(
+        Math.min(devices.size(), MAX_CONCURRENT_JOIN_COUNT),
+        devices.size(),
+        index -> {
+          EmulatedDevice device = devices.get((int) index);
           device.joinAndAwaitWritable(invitation, EmulatedDevice.SETUP_TIMEOUT);
           writeNote(device, random);
           device.awaitReplicated(groupId);

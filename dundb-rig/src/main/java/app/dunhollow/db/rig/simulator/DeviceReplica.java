@@ -48,8 +48,11 @@ final class DeviceReplica extends SimulatedReplica {
   private boolean reader;
   private long observedCommitCount = -1;
 
-  /** Set for the one instant in which {@link RowCorruptor} makes the device meet its damage. */
+  /** Set during the one call in which {@link RowCorruptor} makes the device meet its damage. */
   boolean expectsStorageFailure;
+
+  /** The error of that call, until its rebuild has run. Each failure creates another instance. */
+  @Nullable ReplicaError damageError;
 
   DeviceReplica(SimulatedDevice device, Observations observations) {
     super(device, observations.group());
@@ -305,6 +308,7 @@ final class DeviceReplica extends SimulatedReplica {
   }
 
   /** Checks the gate in the millisecond in which it opens, before later data can hide a fault. */
+  @SuppressWarnings("ReferenceEquality") // An equal error of a second failure must be reported.
   private void observeStatus() {
     if (!device.isRunning()) {
       return;
@@ -316,6 +320,7 @@ final class DeviceReplica extends SimulatedReplica {
     }
     if (error != null
         && !expectsStorageFailure
+        && error != damageError
         && error.code().equals(ErrorCode.STORAGE_FAILURE.name())) {
       world.scheduler.execute(
           () ->

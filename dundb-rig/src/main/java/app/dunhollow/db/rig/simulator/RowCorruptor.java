@@ -61,14 +61,15 @@ final class RowCorruptor {
     AtomicBoolean refused = new AtomicBoolean();
     replica.expectsStorageFailure = commits;
     replica.device.getRuntime().runTask(() -> refused.set(isRefused(database, commits)));
-
+    replica.expectsStorageFailure = false;
     Invariant.DAMAGE_STAYS_LOCAL.check(
         refused.get(),
         () -> replica + " made a " + (commits ? "commit" : "snapshot") + " after " + damageSql);
 
-    // Tasks that precede the queued rebuild still see the failure in the status.
+    // Tasks that precede the queued rebuild publish the same failure again.
+    replica.damageError = commits ? replica.getStatus().lastError() : null;
     world.scheduler.advanceTime(0);
-    replica.expectsStorageFailure = false;
+    replica.damageError = null;
     replica.observeAgain();
   }
 

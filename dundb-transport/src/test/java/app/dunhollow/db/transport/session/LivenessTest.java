@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LivenessTest extends SlowLinkFixture {
   /** The ping interval, its tolerance, and one retransmission timeout. */
@@ -231,6 +232,21 @@ class LivenessTest extends SlowLinkFixture {
       // A host hears an idle device only every 15 s; see HeartbeatTest.
       getAccepted().stream.sendMessage(REPLY);
     }
+    waitUntil(() -> opened.suspected && getAccepted().suspected, SUSPICION_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail("A host hears an idle device only every 15 s, so it suspects a cut after 17 s")
+  void hostSuspectsTheCutOfAnIdleDevice() {
+    server.network.followPeerModes();
+    RecordedStream opened = connectClient();
+    client.network.setForeground(false);
+    scheduler.advanceTime(610_000);
+    client.network.setForeground(true);
+    scheduler.advanceTime(10_000);
+
+    virtualNetwork.isolateMachine(client.transport);
+
     waitUntil(() -> opened.suspected && getAccepted().suspected, SUSPICION_MILLIS);
   }
 
