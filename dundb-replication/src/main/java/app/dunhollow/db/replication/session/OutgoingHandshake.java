@@ -47,6 +47,7 @@ public final class OutgoingHandshake implements ChannelHandler {
   private final DialPriority priority;
   private final Channel channel;
   private final long startMillis;
+  private final long firstSnapshotWeight;
 
   private volatile SyncMessage openingMessage;
 
@@ -78,6 +79,7 @@ public final class OutgoingHandshake implements ChannelHandler {
     route = sessions.createRoute(true, true);
     priority = candidate.priority();
     startMillis = loop.getNowMillis();
+    firstSnapshotWeight = state.getSnapshots().getCurrentWeight();
 
     openingMessage = createOpeningMessage();
 
@@ -136,7 +138,7 @@ public final class OutgoingHandshake implements ChannelHandler {
       backoff.recordAnswer(peer.id());
       SyncSession session =
           sessionFactory.startSession(channel, route, message.getState().getRoute());
-      session.getExchange().recordOpeningState(openingMessage.getState());
+      session.getExchange().recordOpeningState(openingMessage.getState(), firstSnapshotWeight);
       session.handleMessage(message);
     } else if (message.hasProofRequest()) {
 

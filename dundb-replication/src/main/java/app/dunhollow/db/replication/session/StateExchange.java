@@ -104,8 +104,12 @@ public final class StateExchange {
     }
   }
 
-  /** Continues from the {@code opening} with which this machine dialed. */
-  void recordOpeningState(SessionState opening) {
+  /**
+   * Continues from the latest {@code opening} of this machine's dial. The peer may have answered the
+   * first one, which described a log with a snapshot of {@code firstSnapshotWeight}.
+   */
+  void recordOpeningState(SessionState opening, long firstSnapshotWeight) {
+    snapshotWeight = firstSnapshotWeight;
     pulling = opening.getPullsBacklog();
   }
 

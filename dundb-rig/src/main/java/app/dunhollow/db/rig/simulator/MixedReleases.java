@@ -1,5 +1,7 @@
 package app.dunhollow.db.rig.simulator;
 
+import app.dunhollow.db.error.ErrorCode;
+import app.dunhollow.db.error.StorageException;
 import app.dunhollow.db.replication.FeatureLevelStatus;
 import app.dunhollow.db.replication.JoinState;
 import app.dunhollow.db.replication.ReplicaStatus;
@@ -84,7 +86,20 @@ final class MixedReleases {
     if (!nextFeatures.equals(features.put(machine, nextFeatures)) && machine.isRunning()) {
       world.trace.logEvent(machine + " changes its release to " + nextFeatures);
       machine.crash();
+      startUnlessDiskFails(machine);
+    }
+  }
+
+  /** A group that has to commit at its open stays closed until the heal ends the disk's fault. */
+  private static void startUnlessDiskFails(SimulatedMachine machine) {
+    try {
       machine.start();
+    } catch (StorageException e) {
+      if (e.getCode() != ErrorCode.STORAGE_FULL
+          || machine.getCommitFault() != SimulatedMachine.CommitFault.DISK_FULL) {
+        throw e;
+      }
+      machine.crash();
     }
   }
 }
