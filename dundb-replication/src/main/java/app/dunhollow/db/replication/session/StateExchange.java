@@ -105,8 +105,8 @@ public final class StateExchange {
   }
 
   /**
-   * Continues from the latest {@code opening} of this machine's dial. The peer may have answered the
-   * first one, which described a log with a snapshot of {@code firstSnapshotWeight}.
+   * Continues from the latest {@code opening} of this machine's dial. The peer may have answered
+   * the first one, which described a log with a snapshot of {@code firstSnapshotWeight}.
    */
   void recordOpeningState(SessionState opening, long firstSnapshotWeight) {
     snapshotWeight = firstSnapshotWeight;

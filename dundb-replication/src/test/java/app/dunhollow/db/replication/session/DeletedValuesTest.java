@@ -335,7 +335,11 @@ class DeletedValuesTest {
     member.transport.setDirectlyReachable(false);
     group.getLink(reader, member).cut();
     member.restartWith(backup);
-    group.assertWithin(3_000, () -> member.disk.getRows().equals(group.founder.disk.getRows()) && member.getStatus().caughtUp());
+    group.assertWithin(
+        3_000,
+        () ->
+            member.disk.getRows().equals(group.founder.disk.getRows())
+                && member.getStatus().caughtUp());
 
     group.network.healLinks(reader.transport, member.transport);
 

@@ -3,6 +3,7 @@ package app.dunhollow.db.rig.bench;
 import static app.dunhollow.db.rig.cluster.OptionChecks.requireAtLeast;
 
 import app.dunhollow.db.core.runtime.Cancellable;
+import app.dunhollow.db.rig.cluster.ChildProcess;
 import app.dunhollow.db.rig.cluster.EmulatedDevice;
 import app.dunhollow.db.rig.cluster.LinkOptions;
 import app.dunhollow.db.rig.cluster.Sampling;
@@ -71,6 +72,7 @@ final class HealBenchCommand implements Callable<Integer> {
       long seed,
       String scenario,
       int memberCount,
+      int offlineCount,
       LinkProfile link,
       List<Heal> heals,
       Distribution convergenceSeconds,
@@ -79,7 +81,8 @@ final class HealBenchCommand implements Callable<Integer> {
     @Override
     public List<String> formatLines() {
       return List.of(
-          "scenario %s, %d members, seed %d".formatted(scenario, memberCount, seed),
+          "scenario %s, %d members, %d offline, seed %d"
+              .formatted(scenario, memberCount, offlineCount, seed),
           link.formatLine(),
           convergenceSeconds.formatLine("heal to equal rows (s)", 2));
     }
@@ -90,6 +93,11 @@ final class HealBenchCommand implements Callable<Integer> {
 
   @Option(names = "--members", description = "Writing members, besides the founder.")
   int memberCount = 40;
+
+  @Option(
+      names = "--offline",
+      description = "Further members, which join, write once, and stop before the first partition.")
+  int offlineCount;
 
   @Option(names = "--partition-s", split = ",", description = "Duration of each partition.")
   List<Integer> partitionSeconds = List.of(2, 3, 5, 8, 12, 20, 30, 45, 90, 300);
@@ -124,6 +132,7 @@ final class HealBenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     requireAtLeast("--members", memberCount, 2);
+    requireAtLeast("--offline", offlineCount, 0);
     requireAtLeast("--write-interval-ms", writeIntervalMillis, 1);
     requireAtLeast("--commits-ahead", aheadCommitCount, 0);
     requireAtLeast("--small-heap-mb", smallHeapMegabytes, 0);
@@ -146,9 +155,10 @@ final class HealBenchCommand implements Callable<Integer> {
         testbed.startHosts(HOST_COUNT);
       }
       testbed.setDeviceLink(linkOptions.getProfile());
+      List<EmulatedDevice> offlineMembers =
+          testbed.startDeviceProcesses("offline", offlineCount, DEVICES_PER_PROCESS, List.of());
       List<EmulatedDevice> members = startMembers(testbed);
-      NotesGroup group = prepareGroup(testbed, members);
-      group.watchDevices(members);
+      NotesGroup group = prepareGroup(testbed, members, offlineMembers);
       for (int seconds : partitionSeconds) {
         Tasks.sleep(Duration.ofSeconds(settleSeconds));
         Shape shape = Shape.values()[heals.size() % Shape.values().length];
@@ -159,6 +169,7 @@ final class HealBenchCommand implements Callable<Integer> {
             options.getSeed(),
             scenario.toString(),
             memberCount,
+            offlineCount,
             linkOptions.getProfile(),
             heals,
             Distribution.of(heals, Heal::convergenceSeconds),
@@ -179,13 +190,18 @@ final class HealBenchCommand implements Callable<Integer> {
     return members;
   }
 
-  private NotesGroup prepareGroup(Testbed testbed, List<EmulatedDevice> members) {
+  private NotesGroup prepareGroup(
+      Testbed testbed, List<EmulatedDevice> members, List<EmulatedDevice> offlineMembers) {
     EmulatedDevice founder = testbed.startNode("founder", testbed.getFleetOptions());
     NotesGroup group = new NotesGroup(founder);
     if (scenario != Scenario.NO_HOST) {
       founder.awaitReplicated(group.getGroupId());
     }
     group.addMembers(members, random);
+    group.addMembers(offlineMembers, random);
+    group.watchDevices(members);
+    members.forEach(member -> group.awaitAllCommits(member, System.nanoTime()));
+    offlineMembers.stream().map(EmulatedDevice::process).distinct().forEach(ChildProcess::kill);
     if (scenario == Scenario.NO_HOST) {
       founder.process().kill();
     } else if (scenario == Scenario.FIRST_HOST_DEAD) {

@@ -58,13 +58,21 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("Some heals over several hops of 900 ms leave less than a second of their budget")
-  void everySeedWithALowerSlackMeetsTheDefaultSlack() throws IOException {
-    assertThat(
-            readRegressionRows().parallelStream()
-                .filter(row -> row.split(",", -1).length > 3)
-                .map(row -> runRegressionSeed(row.substring(0, row.lastIndexOf(',')))))
-        .allMatch(line -> line.startsWith("State"));
+  @ExpectedToFail("It takes 9.5 s")
+  void healOfClonesOnSlowLinksLeavesASecondOfSlack() throws IOException {
+    assertDefaultSlack(11579);
+  }
+
+  @Test
+  @ExpectedToFail("It takes 9.5 s")
+  void partialHealThroughTwoHostsLeavesASecondOfSlack() throws IOException {
+    assertDefaultSlack(54785);
+  }
+
+  @Test
+  @ExpectedToFail("It takes 9.5 s")
+  void partialHealOfTwoGroupsLeavesASecondOfSlack() throws IOException {
+    assertDefaultSlack(206973);
   }
 
   @Test
@@ -157,7 +165,15 @@ class SimulationTest {
     assertThat(Simulation.runSeed(21, features, directory, null)).isEqualTo(traced);
   }
 
-  /** Returns the first line of the report, which is the failure if there is one. */
+  /** Runs the row of {@code seed} without its lower slack. */
+  private static void assertDefaultSlack(long seed) throws IOException {
+    for (String row : readRegressionRows()) {
+      if (row.startsWith(seed + ",")) {
+        assertThat(runRegressionSeed(row.substring(0, row.lastIndexOf(',')))).startsWith("State");
+      }
+    }
+  }
+
   private static List<String> readRegressionRows() throws IOException {
     try (InputStream input = SimulationTest.class.getResourceAsStream("regression-seeds.csv")) {
       return new String(input.readAllBytes(), StandardCharsets.UTF_8)
@@ -167,6 +183,7 @@ class SimulationTest {
     }
   }
 
+  /** Returns the first line of the report, which is the failure if there is one. */
   private static String runRegressionSeed(String row) {
     String[] columns = row.split(",", -1);
     List<String> arguments =

@@ -56,6 +56,7 @@ public final class ChannelSearch implements PacketListener {
   private @Nullable DialPriority priority;
   private @Nullable HostSearch hostSearch;
   private volatile boolean usesRetryBudget;
+  private volatile boolean openedConnection;
   private int roundCount;
   private long roundMicros;
 
@@ -100,6 +101,7 @@ public final class ChannelSearch implements PacketListener {
     priority = newPriority;
     policy.addSearch(this, newPriority);
     if (!running) {
+      openedConnection = false;
       restart();
     }
   }
@@ -255,11 +257,14 @@ public final class ChannelSearch implements PacketListener {
     return addresses;
   }
 
-  /**
-   * Returns whether a server has accepted a connection, and its answer is not late. Needs no lock.
-   */
-  boolean expectsAnswer(long nowMicros) {
-    return nowMicros < answerDeadlineMicros;
+  /** Returns when the answer on the first accepted connection is late. Needs no lock. */
+  long getAnswerDeadlineMicros() {
+    return answerDeadlineMicros;
+  }
+
+  /** Returns whether a connection has opened since {@link #start}. Needs no lock. */
+  boolean hasOpenedConnection() {
+    return openedConnection;
   }
 
   /** Takes the place of the rounds after {@link DialPolicy#suspendRounds}. */
@@ -325,6 +330,7 @@ public final class ChannelSearch implements PacketListener {
       Attempt attempt = pool.findAttempt(channel);
       if (attempt != null) {
         attempt.open = true;
+        openedConnection |= attempt.protocol == Protocol.STREAM;
         owner.onOpen(channel);
         owner.sendProbe(channel);
         attempt.openedMicros = getNowMicros();
@@ -575,9 +581,12 @@ public final class ChannelSearch implements PacketListener {
         && address.isRelayed()
         && owner.isDial()
         && priority != null
-        && priority.compareTo(DialPriority.HIGH) > 0
-        && policy.postponesConnection(address, getNowMicros())) {
-      return;
+        && priority.compareTo(DialPriority.HIGH) > 0) {
+      long startMicros = policy.computeConnectionMicros(priority, address);
+      if (startMicros > getNowMicros()) {
+        streamTimer.runAt(startMicros);
+        return;
+      }
     }
     pool.openChannel(address, protocol, this);
   }

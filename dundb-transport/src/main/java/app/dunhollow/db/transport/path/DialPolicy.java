@@ -9,11 +9,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What the searches of one machine share: its mode, its rate of attempts and what has worked. */
@@ -261,22 +259,11 @@ public final class DialPolicy {
     directConnections = true;
   }
 
-  /**
-   * Returns whether an optional dial should open no connection to {@code relay} for now, because
-   * the best upstream is a server and would answer first. Each peer costs a connection, and those
-   * of an outage would all open at its end. See journal/transport-tcp-heals.md.
-   */
-  synchronized boolean postponesConnection(Address relay, long nowMicros) {
-    List<ChannelSearch> upstreams =
-        searches.keySet().stream()
-            .filter(search -> searches.get(search) == DialPriority.HIGH && !search.usesRelay())
-            .collect(Collectors.toList());
+  /** See {@link RelayConnectionDelay#computeEndMicros}. */
+  synchronized long computeConnectionMicros(DialPriority priority, Address relay) {
     return directConnections
-        && !upstreams.isEmpty()
-        && (upstreams.stream().anyMatch(search -> search.expectsAnswer(nowMicros))
-            || searches.keySet().stream()
-                .anyMatch(
-                    search -> search.isRegistration() && search.getAddresses().contains(relay)));
+        ? RelayConnectionDelay.computeEndMicros(searches, priority, relay)
+        : Long.MIN_VALUE;
   }
 
   /** Records a refusal for overload, which also shows that {@code protocol} works. */

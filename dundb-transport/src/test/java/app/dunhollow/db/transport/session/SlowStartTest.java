@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SlowStartTest extends SlowLinkFixture {
   private static final int INITIAL_WINDOW_BYTES = 13_000;
   private static final long MARGIN_MILLIS = 400;
+  private static final String RELAY = "relay+tcp://relay:1";
 
   SlowStartTest() {
     virtualNetwork.emulateSlowStart(INITIAL_WINDOW_BYTES);
@@ -153,7 +154,7 @@ class SlowStartTest extends SlowLinkFixture {
   @Test
   void relayedPeerIsDialedOnlyOnceAConnectedServerHasMissedItsAnswer() {
     virtualNetwork.blockDatagrams();
-    TestPeer member = addServer("relay+tcp://relay:1");
+    TestPeer member = addServer(RELAY);
     server.packets.firewall = channel -> false;
     client.open(server.transport.getEndpoint(), DialPriority.HIGH, () -> REPLY);
     scheduler.advanceTime(ROUND_TRIP_MILLIS + MARGIN_MILLIS);
@@ -161,6 +162,37 @@ class SlowStartTest extends SlowLinkFixture {
     RecordedStream opened = client.open(member);
 
     assertThat(waitUntil(opened::isAnswered, 7 * ROUND_TRIP_MILLIS))
+        .isGreaterThan(4 * ROUND_TRIP_MILLIS);
+  }
+
+  @Test
+  void unlikelyPeersCostNoConnectionIfALikelyOneAnswersThroughTheRelay() {
+    virtualNetwork.blockDatagrams();
+    RecordedStream likely = client.open(addServer(RELAY));
+    scheduler.advanceTime(ROUND_TRIP_MILLIS + MARGIN_MILLIS);
+    int socketCount = client.transport.getSocketCount();
+
+    for (int index = 0; index < 10; index++) {
+      client.open(addServer(RELAY).transport.getEndpoint(), DialPriority.LOW, () -> REPLY);
+    }
+    waitUntil(likely::isAnswered, ROUND_TRIP_MILLIS);
+
+    // Each dial has one datagram socket.
+    assertThat(client.transport.getSocketCount()).isLessThanOrEqualTo(socketCount + 10);
+  }
+
+  @Test
+  void unlikelyPeerIsDialedOnceTheLikelyOneHasMissedItsAnswer() {
+    virtualNetwork.blockDatagrams();
+    TestPeer silent = addServer(RELAY);
+    silent.packets.firewall = channel -> false;
+    client.open(silent);
+    scheduler.advanceTime(ROUND_TRIP_MILLIS + MARGIN_MILLIS);
+
+    RecordedStream opened =
+        client.open(addServer(RELAY).transport.getEndpoint(), DialPriority.LOW, () -> REPLY);
+
+    assertThat(waitUntil(opened::isAnswered, 5 * ROUND_TRIP_MILLIS))
         .isGreaterThan(4 * ROUND_TRIP_MILLIS);
   }
 
