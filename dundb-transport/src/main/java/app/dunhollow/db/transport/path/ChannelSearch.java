@@ -29,9 +29,6 @@ public final class ChannelSearch implements PacketListener {
   /** The same at a relay, whose refusal usually means only that the peer is offline. */
   private static final long MAX_RELAY_REFUSED_MICROS = 30_000_000;
 
-  /** TLS 1.2 takes two round trips after TCP has connected, and the handshake one. */
-  private static final int ANSWER_ROUND_TRIPS = 3;
-
   private static final int ROUNDS_PER_FULL_ROUND = 5;
   private static final int FIRST_FULL_ROUND = 2;
 
@@ -49,14 +46,13 @@ public final class ChannelSearch implements PacketListener {
   private final DeadlineTimer parallelTimer;
   private final ChannelPool pool;
   private final ParallelConnections connections;
+  private final ConnectionProgress progress = new ConnectionProgress();
   private final Set<Address> addressesWithoutStreams = new HashSet<>(0);
   private volatile SearchOwner owner;
   private volatile List<Address> addresses = List.of();
-  private volatile long answerDeadlineMicros = Long.MIN_VALUE;
   private @Nullable DialPriority priority;
   private @Nullable HostSearch hostSearch;
   private volatile boolean usesRetryBudget;
-  private volatile boolean openedConnection;
   private int roundCount;
   private long roundMicros;
 
@@ -101,7 +97,7 @@ public final class ChannelSearch implements PacketListener {
     priority = newPriority;
     policy.addSearch(this, newPriority);
     if (!running) {
-      openedConnection = false;
+      progress.setOpened(false);
       restart();
     }
   }
@@ -257,14 +253,9 @@ public final class ChannelSearch implements PacketListener {
     return addresses;
   }
 
-  /** Returns when the answer on the first accepted connection is late. Needs no lock. */
-  long getAnswerDeadlineMicros() {
-    return answerDeadlineMicros;
-  }
-
-  /** Returns whether a connection has opened since {@link #start}. Needs no lock. */
-  boolean hasOpenedConnection() {
-    return openedConnection;
+  /** Needs no lock. */
+  ConnectionProgress getProgress() {
+    return progress;
   }
 
   /** Takes the place of the rounds after {@link DialPolicy#suspendRounds}. */
@@ -312,10 +303,9 @@ public final class ChannelSearch implements PacketListener {
       if (attempt != null) {
         attempt.connectMicros = getNowMicros() - attempt.startMicros;
         policy.recordHostAnswer(owner.findPossibleHost(), attempt.connectMicros, true);
-        if (channel.hasSlowStart() && answerDeadlineMicros == Long.MIN_VALUE) {
+        if (channel.hasSlowStart()) {
           policy.recordDirectConnection();
-          answerDeadlineMicros =
-              getNowMicros() + ANSWER_ROUND_TRIPS * connections.getRoundTripMicros(attempt.address);
+          progress.recordConnect(getNowMicros(), connections.getRoundTripMicros(attempt.address));
         }
         if (!usesRetryBudget && connections.anticipatesTransfer(attempt, priority)) {
           parallelTimer.runAt(connections.getDatagramDeadlineMicros(attempt));
@@ -330,7 +320,7 @@ public final class ChannelSearch implements PacketListener {
       Attempt attempt = pool.findAttempt(channel);
       if (attempt != null) {
         attempt.open = true;
-        openedConnection |= attempt.protocol == Protocol.STREAM;
+        progress.setOpened(progress.hasOpened() || attempt.protocol == Protocol.STREAM);
         owner.onOpen(channel);
         owner.sendProbe(channel);
         attempt.openedMicros = getNowMicros();

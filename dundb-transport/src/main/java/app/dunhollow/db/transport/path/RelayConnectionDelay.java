@@ -24,10 +24,10 @@ final class RelayConnectionDelay {
     for (Map.Entry<ChannelSearch, DialPriority> entry : searches.entrySet()) {
       ChannelSearch search = entry.getKey();
       if (search.isRegistration()) {
-        unreachable |= !search.hasOpenedConnection() && search.getAddresses().contains(relay);
+        unreachable |= !search.getProgress().hasOpened() && search.getAddresses().contains(relay);
       } else if (isPreferred(search, entry.getValue(), priority)) {
         hasPreferredDial = true;
-        endMicros = Math.max(endMicros, search.getAnswerDeadlineMicros());
+        endMicros = Math.max(endMicros, search.getProgress().getAnswerDeadlineMicros());
       }
     }
     return hasPreferredDial && unreachable ? NEXT_ROUND : endMicros;
