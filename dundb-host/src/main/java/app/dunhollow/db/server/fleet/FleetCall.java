@@ -15,6 +15,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,7 +39,7 @@ public final class FleetCall implements StreamListener {
 
   /**
    * Calls {@code host}. The result fails with an {@link IOException} if the host is unreachable or
-   * goes silent.
+   * goes silent, which is a {@link SocketTimeoutException} if no connection has opened in time.
    */
   public static CompletableFuture<FleetResponse> callHost(
       Machine caller, Endpoint host, FleetRequest request) {
@@ -133,7 +134,8 @@ public final class FleetCall implements StreamListener {
 
   private void failUnlessConnected() {
     if (!connected) {
-      onClose("No connection within " + CONNECT_TIMEOUT_MILLIS + " ms");
+      response.completeExceptionally(
+          new SocketTimeoutException("No connection within " + CONNECT_TIMEOUT_MILLIS + " ms"));
     }
   }
 }

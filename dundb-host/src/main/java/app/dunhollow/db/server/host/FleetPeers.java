@@ -14,11 +14,13 @@ import app.dunhollow.db.server.fleet.FleetCall;
 import app.dunhollow.db.server.proto.FleetRequest;
 import app.dunhollow.db.server.proto.FleetResponse;
 import com.google.protobuf.ByteString;
+import java.net.SocketTimeoutException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -106,16 +108,29 @@ final class FleetPeers {
   /** Calls {@code peer}, and passes its response, or null on failure, to {@code handler}. */
   void callPeer(
       MachineId peer, FleetRequest.Builder request, Consumer<@Nullable FleetResponse> handler) {
+    startCall(peer, request, (response, timedOut) -> handler.accept(response));
+  }
+
+  /** Like {@link #callPeer}; {@code handler} also learns whether no connection opened in time. */
+  private void startCall(
+      MachineId peer,
+      FleetRequest.Builder request,
+      BiConsumer<@Nullable FleetResponse, Boolean> handler) {
     HostList list = policy.getHostList();
     FleetHost host = list.findHost(peer);
     if (host == null) {
-      executor.execute(() -> handler.accept(null));
+      executor.execute(() -> handler.accept(null, false));
       return;
     }
     var unused =
         FleetCall.callHost(
                 machine, host.endpoint(), request.setListVersion(list.getVersion()).build())
-            .whenComplete((response, failure) -> executor.execute(() -> handler.accept(response)));
+            .whenComplete(
+                (response, failure) -> {
+                  boolean timedOut =
+                      failure != null && failure.getCause() instanceof SocketTimeoutException;
+                  executor.execute(() -> handler.accept(response, timedOut));
+                });
   }
 
   /** Must be the first task of the executor. */
@@ -205,19 +220,20 @@ final class FleetPeers {
       request.setHostList(list.toByteString());
     }
     HostEpoch pollEpoch = epoch;
-    callPeer(
+    startCall(
         peer,
         request,
-        response -> {
+        (response, timedOut) -> {
           // A poll that spans a pause says nothing about the present. The next round replaces it.
           if (pollEpoch.equals(policy.getEpoch())) {
-            handlePollResponse(peer, response);
+            handlePollResponse(peer, response, timedOut);
           }
         });
   }
 
-  private void handlePollResponse(MachineId peer, @Nullable FleetResponse response) {
-    if (retryablePeers.remove(peer) && response == null) {
+  private void handlePollResponse(
+      MachineId peer, @Nullable FleetResponse response, boolean timedOut) {
+    if (retryablePeers.remove(peer) && response == null && !timedOut) {
       pollPeer(peer);
       return;
     }

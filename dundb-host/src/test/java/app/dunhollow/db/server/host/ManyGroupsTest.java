@@ -2,6 +2,7 @@ package app.dunhollow.db.server.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import app.dunhollow.db.server.fleet.FleetCall;
 import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -58,6 +59,28 @@ class ManyGroupsTest {
     fleet.scheduler.advanceTime(CatchUpGate.UNREACHABLE_TIMEOUT_MILLIS + 5_000);
 
     assertThat(device.replica.getStatus().connectedPeerCount()).isEqualTo(1);
+  }
+
+  @Test
+  void pausedHostWaitsOneConnectTimeoutForAnOwnerThatItCannotReach() {
+    connected.forEach(VirtualDevice::stop);
+    VirtualHost paused = fleet.hosts.get(0);
+    VirtualDevice device = connected.get(0);
+    fleet.network.cutLinks(paused.transport, fleet.hosts.get(1).transport);
+    fleet.scheduler.advanceTime(40_000);
+    paused.setPaused(true);
+    fleet.scheduler.advanceTime(10_000);
+
+    paused.setPaused(false);
+    device.start();
+    fleet
+        .hosts
+        .subList(1, 3)
+        .forEach(host -> fleet.network.cutLinks(device.transport, host.transport));
+    fleet.scheduler.advanceTime(
+        FleetCall.CONNECT_TIMEOUT_MILLIS + 2 * FleetPeers.POLL_INTERVAL_MILLIS);
+
+    assertThat(device.replica.getStatus().caughtUp()).isTrue();
   }
 
   @Test
