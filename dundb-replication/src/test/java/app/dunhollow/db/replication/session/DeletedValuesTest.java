@@ -322,32 +322,6 @@ class DeletedValuesTest {
   }
 
   @Test
-  void readerWithoutASnapshotContinuesIfTheMemberGotOneWhileItDialed() {
-    TestGroup group = new TestGroup(0, 50);
-    TestMachine reader = group.addMember(group.founder, Role.READER);
-    // Without a cursor, the opening has the whole frontier, so the reader does not ask for it.
-    reader.powerOff();
-    TestMachine member = group.addMember();
-    TestDisk backup = member.disk.copy();
-    reader.start();
-    backUpAndInviteAgain(group, member);
-    group.partition(List.of(group.founder), List.of(reader));
-    member.transport.setDirectlyReachable(false);
-    group.getLink(reader, member).cut();
-    member.restartWith(backup);
-    group.assertWithin(
-        3_000,
-        () ->
-            member.disk.getRows().equals(group.founder.disk.getRows())
-                && member.getStatus().caughtUp());
-
-    group.network.healLinks(reader.transport, member.transport);
-
-    assertSyncWithoutSecrets(group, member);
-    assertThat(member.getStatus().caughtUp()).isTrue();
-  }
-
-  @Test
   void memberGetsAnotherSubstituteAfterAnInvalidOne() {
     TestGroup group = new TestGroup(1, 50);
     TestMachine member = group.addMember();
@@ -570,7 +544,7 @@ class DeletedValuesTest {
   }
 
   /** Returns a disk of {@code member} from before its removal and a deletion. */
-  private static TestDisk backUpAndInviteAgain(TestGroup group, TestMachine member) {
+  static TestDisk backUpAndInviteAgain(TestGroup group, TestMachine member) {
     TestDisk backup = member.disk.copy();
     group.founder.removeDevice(member);
     group.waitUntilQuiet();
@@ -592,7 +566,7 @@ class DeletedValuesTest {
     assertSyncWithoutSecrets(group, joiner);
   }
 
-  private static void assertSyncWithoutSecrets(TestGroup group, TestMachine joiner) {
+  static void assertSyncWithoutSecrets(TestGroup group, TestMachine joiner) {
     group.waitUntilQuiet();
     assertThat(joiner.disk.receivedRows.stream().filter(row -> row.startsWith("secret")).count())
         .isZero();
