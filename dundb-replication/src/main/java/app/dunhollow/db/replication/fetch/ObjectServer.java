@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class ObjectServer {
   private static final int MAX_TRANSFER_COUNT = 1_024;
 
+  /** At 20 Mbit/s, this leaves between two polls of a congested link. */
+  private static final long SHORT_QUEUE_BYTES = 128 * 1024;
+
   private record TransferKey(ObjectSetId id, ObjectPurpose purpose) {}
 
   private static final class Transfer {
@@ -49,6 +52,10 @@ public final class ObjectServer {
 
   private long sentObjectCount;
   private boolean paused;
+  private boolean keepsQueueShort;
+
+  /** How much the present {@link #sendObjects} may still add to the stream. */
+  private long allowanceBytes;
 
   public ObjectServer(
       Channel peer,
@@ -84,6 +91,19 @@ public final class ObjectServer {
 
   public boolean isPaused() {
     return paused;
+  }
+
+  /**
+   * With {@code shortQueue}, adds objects only to an empty queue, so that other messages wait
+   * behind few. No event reports that the queue has drained, so the caller polls.
+   */
+  public void setShortQueue(boolean shortQueue) {
+    keepsQueueShort = shortQueue;
+  }
+
+  /** Returns whether the server is paused or keeps its queue short. */
+  public boolean needsPolls() {
+    return paused || keepsQueueShort;
   }
 
   /** Returns whether an object is requested or pushed, and has not been sent. */
@@ -128,6 +148,10 @@ public final class ObjectServer {
    */
   public void sendObjects(ObjectPurpose lastPurpose) {
     if (!transfers.isEmpty() && !paused) {
+      allowanceBytes =
+          !keepsQueueShort
+              ? Long.MAX_VALUE
+              : peer.getStream().hasUnsentData() ? 0 : SHORT_QUEUE_BYTES;
       List<TransferKey> keys = new ArrayList<>(transfers.keySet());
       keys.removeIf(key -> key.purpose().compareTo(lastPurpose) > 0);
       keys.sort(Comparator.comparing(TransferKey::purpose));
@@ -172,6 +196,7 @@ public final class ObjectServer {
                 .setContent(transfer.objects.readObject(index)));
         transfer.requested.clear(index);
         sentObjectCount++;
+        allowanceBytes -= transfer.objects.getObjectBytes(index);
       } catch (CorruptRecordException e) {
         unavailable.set(index);
         onCorruption.accept(e);
@@ -187,6 +212,9 @@ public final class ObjectServer {
 
   /** New entries queue behind an object, and nothing waits as urgently for an optional snapshot. */
   private boolean isWritable(TransferKey key) {
+    if (allowanceBytes <= 0) {
+      return false;
+    }
     return key.purpose() == ObjectPurpose.OPTIONAL_SNAPSHOT
         ? peer.getStream().isWritableAtLowPriority()
         : peer.getStream().isWritable();

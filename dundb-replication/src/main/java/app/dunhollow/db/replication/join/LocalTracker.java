@@ -42,6 +42,8 @@ final class LocalTracker {
   /** The reports of a reached peer minus the others, within limits. */
   private int reachability;
 
+  private boolean hasReachabilityReport;
+
   LocalTracker(EventLoop loop, long lifetimeMillis) {
     this.loop = loop;
     this.lifetimeMillis = lifetimeMillis;
@@ -52,8 +54,14 @@ final class LocalTracker {
     return reachability > 0;
   }
 
+  /** Returns whether the latest joiners have tried to reach their peers, and failed. */
+  boolean areJoinersIsolated() {
+    return hasReachabilityReport && !isNetworkOpen();
+  }
+
   void handleReport(Channel channel, LocalReport report) {
     if (report.hasReachedPeer()) {
+      hasReachabilityReport = true;
       reachability =
           Math.max(
               0, Math.min(MAX_REACHABILITY, reachability + (report.getReachedPeer() ? 1 : -1)));

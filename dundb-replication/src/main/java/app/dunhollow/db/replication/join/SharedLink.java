@@ -154,8 +154,9 @@ final class SharedLink {
       removeEndedJoins();
       startTransfers();
       joins.forEach(this::sendUpdate);
+      joins.forEach(this::limitQueue);
     }
-    if (joins.stream().anyMatch(join -> join.session.getObjectServer().isPaused())) {
+    if (joins.stream().anyMatch(join -> join.session.getObjectServer().needsPolls())) {
       loop.runAgainBy(nextPollMillis);
     }
     if (nowMillis < expiryMillis || !joins.isEmpty()) {
@@ -174,6 +175,7 @@ final class SharedLink {
       if (!session.getObjectServer().hasTransfer(ObjectPurpose.LOG_ITEM)) {
         iterator.remove();
         session.getObjectServer().setPaused(false);
+        session.getObjectServer().setShortQueue(false);
         tracker.releasePeers(session.getChannel());
       }
     }
@@ -228,6 +230,16 @@ final class SharedLink {
         join.session.getChannel().sendMessage(SyncMessage.newBuilder().setLocalPeers(update));
       }
     }
+  }
+
+  /**
+   * A later introduction would otherwise wait behind the whole snapshot. Isolated joiners need
+   * none, and a transfer whose queue runs empty loses its turn in the transport.
+   */
+  private void limitQueue(Join join) {
+    join.session
+        .getObjectServer()
+        .setShortQueue(join.knowsCongestion && !tracker.areJoinersIsolated());
   }
 
   private LocalPeers.Builder createUpdate(Join join) {

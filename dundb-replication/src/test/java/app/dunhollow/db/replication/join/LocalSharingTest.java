@@ -159,6 +159,24 @@ class LocalSharingTest {
   }
 
   @Test
+  void introductionDoesNotWaitBehindTheSnapshotOnACongestedLink() {
+    Bottleneck downlink = new Bottleneck();
+    downlink.setBytesPerSecond(1_000_000);
+    downlink.setQueueMillis(100);
+    for (int index = 0; index < 20; index++) {
+      TestMachine joiner = startJoin("school", true);
+      group.hosts.forEach(host -> group.getLink(host, joiner).addBottleneck(downlink));
+      group.scheduler.advanceTime(20);
+    }
+    group.founder.powerOff();
+
+    group.assertWithin(30_000, () -> joiners.stream().allMatch(TestMachine::isWritable));
+    // With whole snapshots in the queues, the hosts send 13.5 copies.
+    assertThat(joiners.stream().mapToLong(this::countHostBytes).sum())
+        .isLessThan(12L * GROUP_BYTES);
+  }
+
+  @Test
   void joinersOnACongestedLinkAskNoSecondDonor() {
     List<TestMachine> crowd = startCongestedJoins();
     group.scheduler.advanceTime(3_000);
