@@ -45,6 +45,24 @@ for the link. Its other bytes are the 300 admissions and first writes (0.15 B), 
 On real processes, `school-local` scaled to 30 Mbit/s misses its goal because its first copies do not scale: eight transfers share a fifth of the link, and the first peer exists after 4 s. Over TCP,
 a later `LocalPeers` also waits behind the objects that are already queued for that joiner.
 
+## Short queues
+
+A trace of the scaled `school-local` showed that its slowest joiners got their `LocalPeers` with the last of their objects, also over UDP. A stream accepts two congestion windows, which at 900 ms
+is the whole snapshot. On a congested link the donor now adds 128 KiB only to an empty queue.
+
+Virtual time, 60 joins on 30 Mbit/s, seeds 1-4; the slowest join in seconds, and the range of the bytes from the donors.
+
+| `school-local`, in 10 s | UDP | TCP |
+| --- | --- | --- |
+| Before | 11.7, 11.9, 11.7, 11.0; 0.48-0.63 B | 11.6, 10.8, 9.9, 10.3; 0.38-0.46 B |
+| **Short queues** | 8.1, 9.7, 10.8, 7.3; 0.34-0.49 B | 9.9, 10.6, 11.8, 10.7; 0.25-0.44 B |
+| And the first two joiners open a port once the link is congested; not kept | 9.0, 9.6, 10.8, 7.7 | 9.9, 10.6, 10.5, 10.7 |
+
+On `school`, short queues raised the median from 16.8-17.8 s to 18.6-21.2 s, because a transfer whose queue runs empty loses its turn in the transport. So they end once joiners report that they reach no peer.
+
+Two kinds of joins stay slow, and with 60 joiners one is enough to set p99. The first eight have started before any peer exists, and share the link for 4-6 s. And a joiner whose hedged
+request a second host has answered first is alone there, so it is told of no peer, and takes its whole snapshot through the full link.
+
 ## What failed
 
 - **A fixed window** of 40 transfers on 30 Mbit/s: 31.0 s and 1.45 B for 60 joins over UDP, against 25.1 s and 1.30 B. A window that starts small costs 30 joins on 150 Mbit/s 0.3 s.

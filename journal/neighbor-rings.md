@@ -82,13 +82,31 @@ After 300 s, 2.6 MB per device need 4.2 s of each uplink, but the uplinks are bu
 | Neighbor lists only on sessions without an open offer, or once a second | A member on 64 kbit/s dialed more peers, and took up to 66 s instead of 23 s. |
 | Letting a relayed session answer a probe with more than one packet | Not built: the relay applies the same limit. |
 
-**A heap of 128 MB** is not measured. `rig bench heal --members 300 --small-heap-mb 128` is meant for it, but its 300 simultaneous joins did not finish on eight cores.
-
 **Two tests are marginal.** `SlowMemberTest.slowDownlinkNeedsOnlyTheTransferTime` takes 22.3 s of 22.5 s, and nine of ten other seeds take up to 48 s: the transport sends the source's backlog 2.6 times
 into a queue of 16 KB. `LargeGroupTest`'s 24 isolated devices take 9.9 s of 10 s. Any change on the wire can tip either, and neither says much about that change.
 
-**Over `wss`,** 40 isolated devices on real processes took 14.5 and 20.0 s, and halves 9.7 and 10.3 s, on eight cores of an overloaded machine. It was not traced. An isolated device dials
-all 39 others, each on a TLS connection of its own; one connection per relay would avoid that.
+**Over `wss`,** 40 isolated devices on real processes took 14.5 and 20.0 s, and halves 9.7 and 10.3 s, on eight cores of an overloaded machine. [A later trace](transport-tcp-heals.md#without-hosts) explains them.
+
+## Third pass
+
+**The 300 s isolation waits for one uplink.** In seed 1, each device's sent bytes per second show this; the percentages are of its 5 Mbit/s.
+
+| Seconds | What happens |
+| --- | --- |
+| 0-3 | Probes, outlines and summaries; most uplinks are below 50% |
+| 3-6 | Each device sends its own commits, and waits 1.8 s for the requests of its first offers |
+| 6-8 | The second wave fills most uplinks |
+| 8-13 | The third and fourth; half of the devices are done after 12.9 s |
+| 13-17.5 | The device that had the most to offer was asked by all its neighbors. It sends 8.1 MB, which take 13 s, against a median of 3.7 MB. Nearly all other uplinks are idle. |
+
+With the mean of 3.9 MB on every uplink, and no pause after the first 3 s, the heal would take 10.1 s. Half of those bytes are useful; 14% are repair symbols, 9% duplicates and 7% retransmissions.
+
+| Tried | Seeds 1 and 2: median; last |
+| --- | --- |
+| Unchanged | 12.9, 12.9; 17.5, 15.1 |
+| [The receiver moves its requests from a slow source](../prototypes/slow-source-replacement) to a neighbor with the same offer, if its downlink is less than half full | 14.3, 13.2; 17.5, 16.1. Duplicates rose to 12-15%. |
+
+A move needs a second to measure the rate and 1.8 s for the request, while the former source keeps sending what it has queued. The rest needs offers of ranges that are still expected, which was not built.
 
 ## What failed
 

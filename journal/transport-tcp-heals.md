@@ -67,3 +67,23 @@ heal of 12 members with 500 commits took 29 s on the overloaded machine. It had 
 | An idle spare connection, which survives a silent cut without backoff | Saves 1.8 s over `wss`. It doubles a host's sockets, and needs keepalives that a cut would catch. |
 | The member's own entries in its first flight | Saves 1.8 s, but a header holds only 4 KB, most of which the state needs. |
 | One connection per relay for all dials | Removes most attempts, but a relay's refusal does not name its route. |
+
+## Without hosts
+
+An isolated device has skipped every member, and so dials all 39 at two relays. Over `wss` each attempt is a TLS connection. A trace of one heal (14.4 s) had 1,320 ends of new streams, of which
+the rings keep 240. `RelayConnectionDelay` now applies the rule for relays to those dials too: they open no connection while the relay is
+unreachable, nor while the answer of a likely neighbor is due. The traced heal then had 321, and took 9.9 s.
+
+Seconds for two heals of each shape, on eight cores; the first of each is the slower, since the JVMs are still compiling.
+
+| Version | All isolated | Halves |
+| --- | --- | --- |
+| 7a485dab | 11.7, 10.8 | 8.4, 8.0 |
+| **With the delay** | 11.2, 9.8 | 12.4, 8.0 |
+| And three likely neighbors are probed during a cut, not two; profiled. Not kept, although the traced 9.9 s had it. | 12.2, 9.3 | 9.5, 7.6 |
+
+These differences are within the noise, because **the eight cores are saturated from the second after the heal to its end** (7.5 of 8). Over two heals, the members used 243 CPU seconds, the emulator and the TLS proxy
+98, and the relays 15. TLS handshakes are a third of the members' Java samples. The earlier 14.5 and 20.0 s came from a machine that other work had overloaded too.
+
+**The cost:** a member that only an unlikely dial can reach is found up to three round trips to the relay later. One connection per relay for all dials would avoid both, but a refusal does not name its route,
+so it needs a new relay protocol.

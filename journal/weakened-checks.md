@@ -51,3 +51,15 @@ A model that wrote none of these changes read them.
 | `StatusClaimTest` waited until a host had noticed its cut | Open bug | The former test runs as an expected failure. |
 | `LargeGroupTest` allows 3.9 s instead of 3 s, and three connections per member instead of one | A cost of the design | A path between neighbors has one more hop than the tree had. |
 | `LargeGroupTest` bounds a returning member's bytes in total, not those from members other than the founder | Necessary | Any neighbor may now be the one source. |
+
+## Restored checks
+
+The author of these changes wrote none of the weakened forms. None of the first three is fixed in the product.
+
+| Subject | Now | Why the product still misses it |
+| --- | --- | --- |
+| Seeds 11579, 54785 and 206973 need less than 1 s of slack | Each is an expected failure of its own at 1 s; before, one failing seed hid the others. Seed 54785 must leave 500 ms, not 0. | Each heal takes 9.5 s. In 54785, detection takes 3.3 s, a dial of the second host 2.3 s, and three hops with a new session between hosts the rest. |
+| `LivenessTest` let a host send before it had to suspect a cut | The former check is an expected failure | A host hears an idle device every 15 s, which [halves its packets](heartbeats.md). |
+| `JoinTest.hostDefersAJoin…` allows 6 s instead of 2 s | The former check is an expected failure | A device's hosts take turns in its [retry budget](retry-budget.md). |
+| `RowCorruptor` excused every storage failure of one instant | It excuses a failure only during its own call, as at first. Until the queued rebuild has run, the status may repeat that one error object, and no other. | The first form was wrong: a task that precedes the rebuild publishes the same failure again (seed 43300693). |
+| The simulator failed when a device's open met a full disk (seed 60468) | A release change leaves such a machine down until the heal. Any other exception, or that one without the fault, still fails. | The product reports `STORAGE_FULL` and opens later; `GroupOpeningTest` checks that. |
