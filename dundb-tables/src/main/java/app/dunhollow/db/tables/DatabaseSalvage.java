@@ -73,6 +73,8 @@ public final class DatabaseSalvage implements AutoCloseable {
     source = new SqlConnection(sourceFile, true, environment);
     this.environment = environment;
     this.target = target;
+    // A salvage writes rows and conflicts that it does not name to a staged merge.
+    target.getTableStore().getConnection().getWriteTracker().stop();
   }
 
   /**

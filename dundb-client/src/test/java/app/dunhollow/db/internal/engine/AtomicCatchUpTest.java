@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A writer catches up from a snapshot of large rows, of which one transaction has inserted 80. */
 class AtomicCatchUpTest extends VirtualGroupFixture {
@@ -123,6 +124,22 @@ class AtomicCatchUpTest extends VirtualGroupFixture {
 
     assertEqualFiles();
     assertThat(writer.queryColumn("SELECT body FROM drafts")).containsExactly("kept");
+  }
+
+  @Test
+  @ExpectedToFail("After three discarded copies, one task merges all rows that differ")
+  void largeMergeStaysInStepsAfterManyLocalSchemaChanges() {
+    for (int index = 0; index < 3; index++) {
+      assertThat(scheduler.runUntil(writer.database.getStaging()::isMerging, 60_000)).isTrue();
+      executeAtOnce("CREATE LOCAL TABLE drafts" + index + " (body TEXT)");
+      runTasks(3);
+    }
+    AtomicInteger directMergeCount = new AtomicInteger();
+    writer.afterSnapshotStart = directMergeCount::incrementAndGet;
+
+    scheduler.advanceTime(120_000);
+
+    assertThat(directMergeCount).hasValue(0);
   }
 
   @Test

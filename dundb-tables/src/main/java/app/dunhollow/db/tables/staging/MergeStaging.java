@@ -1,5 +1,7 @@
 package app.dunhollow.db.tables.staging;
 
+import static java.util.Objects.requireNonNull;
+
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.state.SnapshotInstaller;
 import app.dunhollow.db.core.state.StagedMerge;
@@ -92,7 +94,8 @@ public final class MergeStaging implements SnapshotComparison.Staging {
   /** Call directly after the writer has committed the records of {@code changedKeys}. */
   public void handleCommit(Collection<ByteString> changedKeys) {
     if (formerFileReader != null) {
-      reopenFile(() -> FileReplacement.replaceByCopy(file));
+      SqlConnection reader = reopenFile(() -> FileReplacement.replaceByCopy(file));
+      environment.scheduler().executeInBackground(reader::close);
       live.store().reload();
     } else if (merge != null) {
       live.getConnection().getWriteTracker().addRecords(changedKeys);
@@ -104,7 +107,7 @@ public final class MergeStaging implements SnapshotComparison.Staging {
   public void handleRollback() {
     discardMerge();
     if (formerFileReader != null) {
-      reopenFile(() -> FileReplacement.recoverFile(file));
+      reopenFile(() -> FileReplacement.recoverFile(file)).close();
     }
   }
 
@@ -167,17 +170,16 @@ public final class MergeStaging implements SnapshotComparison.Staging {
     }
   }
 
-  private void reopenFile(Runnable changeFiles) {
+  /** Returns {@link #formerFileReader}, which the caller must close. */
+  private SqlConnection reopenFile(Runnable changeFiles) {
     try {
       live.getConnection().reopen(file, changeFiles);
     } finally {
       readers.retireConnections();
     }
-    SqlConnection reader = formerFileReader;
+    SqlConnection reader = requireNonNull(formerFileReader);
     formerFileReader = null;
-    if (reader != null) {
-      environment.scheduler().executeInBackground(reader::close);
-    }
+    return reader;
   }
 
   private void discardMerge() {
