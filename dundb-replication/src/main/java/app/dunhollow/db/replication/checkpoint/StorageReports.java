@@ -16,6 +16,7 @@ import app.dunhollow.db.replication.quota.HostQuota;
 import app.dunhollow.db.replication.session.SyncSession;
 import app.dunhollow.db.replication.session.SyncSessionTable;
 import app.dunhollow.db.replication.state.ReplicaState;
+import com.google.protobuf.ByteString;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -105,11 +106,17 @@ public final class StorageReports {
     }
     latestReport = report;
     CheckpointState record = state.getCheckpoints().getRecord();
+    CheckpointState.Builder updated = record.toBuilder();
     if (report.getErasedBeforeMillis() > record.getFilesErasedBeforeMillis()) {
-      state
-          .getCheckpoints()
-          .saveRecord(
-              record.toBuilder().setFilesErasedBeforeMillis(report.getErasedBeforeMillis()));
+      updated.setFilesErasedBeforeMillis(report.getErasedBeforeMillis());
+    }
+    // This device can have ended a purge with a later checkpoint, which the hosts still retain.
+    if (report.getErasedBeforeMillis() < record.getPurgedBeforeMillis()
+        && report.getCoveredPurges().equals(computePurgeDigest())) {
+      updated.setPurgedBeforeMillis(report.getErasedBeforeMillis());
+    }
+    if (!updated.build().equals(record)) {
+      state.getCheckpoints().saveRecord(updated);
     }
     completeStatus();
   }
@@ -156,11 +163,8 @@ public final class StorageReports {
     CheckpointState record = state.getCheckpoints().getRecord();
     Membership membership = state.getMembership();
     boolean hosted = !membership.getHosts().isEmpty();
-    // A concurrent checkpoint can be later than a purge, and still hold its values.
     boolean erased =
-        record.hasErasedBeforeMillis()
-            && rules.findOpenPurge() == null
-            && !(record.hasErasing() && record.getPurging())
+        hasEndedPurges(record)
             && (!hosted
                 || (record.hasFilesErasedBeforeMillis()
                     && record.getFilesErasedBeforeMillis() >= record.getPurgedBeforeMillis()));
@@ -179,6 +183,17 @@ public final class StorageReports {
             : null);
   }
 
+  /** A concurrent checkpoint can be later than a purge, and still hold its values. */
+  private boolean hasEndedPurges(CheckpointState record) {
+    return record.hasErasedBeforeMillis()
+        && rules.findOpenPurge() == null
+        && !(record.hasErasing() && record.getPurging());
+  }
+
+  private ByteString computePurgeDigest() {
+    return new Retention(state.getMembership()).computePurgeDigest();
+  }
+
   private void answerDevices() {
     StorageReport.Builder combined = describeOwnStorage().toBuilder();
     for (Endpoint host : state.getMembership().listOtherHosts(state.getSelf())) {
@@ -189,6 +204,9 @@ public final class StorageReports {
       }
       if (report == null && !loop.pollDeadline(deadlineMillis)) {
         return;
+      }
+      if (report == null || !report.getCoveredPurges().equals(combined.getCoveredPurges())) {
+        combined.clearCoveredPurges();
       }
       if (report == null || !report.hasErasedBeforeMillis()) {
         combined.clearErasedBeforeMillis();
@@ -216,6 +234,11 @@ public final class StorageReports {
       report.setErasedBeforeMillis(record.getErasedBeforeMillis());
     } else if (record.hasFilesErasedBeforeMillis()) {
       report.setErasedBeforeMillis(record.getFilesErasedBeforeMillis());
+    }
+    if (report.hasErasedBeforeMillis()
+        && report.getErasedBeforeMillis() >= record.getPurgedBeforeMillis()
+        && hasEndedPurges(record)) {
+      report.setCoveredPurges(computePurgeDigest());
     }
     return report.build();
   }

@@ -1,5 +1,7 @@
 package app.dunhollow.db.replication.membership;
 
+import app.dunhollow.db.core.crypto.Hashes;
+import app.dunhollow.db.core.id.Bytes;
 import app.dunhollow.db.core.id.MachineId;
 import app.dunhollow.db.error.InvalidRequestException;
 import app.dunhollow.db.replication.membership.wire.ControlRecord;
@@ -51,6 +53,16 @@ public final class Retention {
 
   public boolean hasPurge() {
     return streamValid(graph.purges).findAny().isPresent();
+  }
+
+  /** Returns a hash of the set of purges in effect. */
+  public ByteString computePurgeDigest() {
+    return Hashes.computeHash(
+        "dundb/purges/1",
+        streamValid(graph.purges)
+            .map(record -> record.id)
+            .sorted(Bytes.ORDER)
+            .toArray(ByteString[]::new));
   }
 
   /** Returns the test of whether the entry with a hash is a purge that is in effect. */

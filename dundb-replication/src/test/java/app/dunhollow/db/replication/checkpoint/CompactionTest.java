@@ -188,11 +188,7 @@ class CompactionTest {
     group.partition(List.of(member), listMachines());
     founder.disk.buildsInvalidSnapshots = true;
     founder.disk.approvesCheckpoints = true;
-    group.assertWithin(
-        3 * RETENTION_MILLIS,
-        () ->
-            group.hosts.get(0).replica.getCheckpoints().getPendingList().stream()
-                .anyMatch(pending -> pending.getCertifiersCount() > 0));
+    group.assertWithin(3 * RETENTION_MILLIS, () -> isCertified(group.hosts.get(0)));
     founder.powerOff();
     ByteString invalidId =
         group.hosts.get(0).replica.getCheckpoints().getPending(0).getProposal().getSnapshotId();
@@ -209,11 +205,7 @@ class CompactionTest {
   @Test
   void ignoresTheCertificateOfARemovedDevice() {
     startGroup(3);
-    group.assertWithin(
-        RETENTION_MILLIS,
-        () ->
-            founder.replica.getCheckpoints().getPendingList().stream()
-                .anyMatch(pending -> pending.getCertifiersCount() > 0));
+    group.assertWithin(RETENTION_MILLIS, () -> isCertified(founder));
     // The member has either built or certified it.
     founder.removeDevice(member);
     group.waitUntilQuiet();
@@ -468,6 +460,24 @@ class CompactionTest {
   }
 
   @Test
+  void deviceThatErasesBelowALaterCheckpointThanTheHostsReportsThePurge() {
+    startGroup(3);
+    TestMachine absent = group.addMember();
+    absent.powerOff();
+    long purgeMillis = group.scheduler.getWallMillis();
+    purge();
+    founder.writeRow("later");
+    group.assertWithin(RETENTION_MILLIS, () -> isCertified(founder));
+    group.scheduler.advanceTime(10_000);
+
+    absent.start();
+    group.assertWithin(60_000, () -> countCommits(absent) == 0);
+
+    assertThat(countCommits(group.hosts.get(0))).isOne();
+    assertThat(readErasedBeforeMillis(absent)).isGreaterThan(purgeMillis);
+  }
+
+  @Test
   void reportsNoErasureWhileOnlyAConcurrentPurgeHasEnded() {
     startGroup(3);
     TestMachine junior = group.addMember(founder, Role.ADMIN);
@@ -573,6 +583,11 @@ class CompactionTest {
                     !item.getEntry().isEmpty()
                         && Entry.parse(group.groupId, item.getEntry()).isKnownCommit())
             .count();
+  }
+
+  private static boolean isCertified(TestMachine machine) {
+    return machine.replica.getCheckpoints().getPendingList().stream()
+        .anyMatch(pending -> pending.getCertifiersCount() > 0);
   }
 
   private static boolean hasProposalOf(TestMachine machine, TestMachine builder) {
