@@ -213,6 +213,10 @@ final class AttachmentRepair {
   }
 
   private void continueAudit(MachineId peer, List<GroupId> groupIds, int failureCount) {
+    if (failureCount > 0) {
+      // The host list can have changed since the start.
+      groupIds.removeIf(groupId -> !isOwner(service.getSelf(), groupId));
+    }
     Endpoint endpoint = groupIds.isEmpty() ? null : findOwner(peer, groupIds.get(0));
     // An unreachable host is audited when it returns, and a new list causes an audit too.
     if (endpoint == null || !service.getGroups().isReachable(peer)) {
@@ -301,6 +305,10 @@ final class AttachmentRepair {
         handOver(key.groupId(), finish);
       } else if (!getHostList().containsHost(peer.id())) {
         offerToOtherFleet(key.groupId(), peer, finish);
+      } else if (!isOwner(service.getSelf(), key.groupId())) {
+        // The owners compare no digests with an unlisted host, so this sync would never end.
+        executor.execute(() -> addTask(new Key(key.groupId(), null), true));
+        finish.accept(true);
       } else if (peer.equals(findOwner(peer.id(), key.groupId()))
           && service.getGroups().isReachable(peer.id())) {
         syncGroup(key.groupId(), peer, task, finish);

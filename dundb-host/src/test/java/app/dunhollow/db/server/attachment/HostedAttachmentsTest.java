@@ -14,6 +14,8 @@ import app.dunhollow.db.Attachments;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.core.files.Directories;
+import app.dunhollow.db.core.id.Bytes;
+import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.error.ErrorCode;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -137,6 +139,29 @@ class HostedAttachmentsTest {
     assertThat(fleet.listContentFiles("host-3")).hasSize(1);
     assertThat(readAll(fleet.joinGroup("joiner", founder, builder -> builder), reference))
         .isEqualTo(PHOTO);
+  }
+
+  @Test
+  void drainedHostDropsItsUnfinishedRepairOfAnotherOwner() throws Exception {
+    Group founder = fleet.foundGroup();
+    String directoryName = Bytes.encodeHex(GroupId.parse(founder.getId()).bytes());
+    // Host 1 cannot store the group's attachments while this file is in place of their directory.
+    Path obstacle =
+        Files.createFile(
+            Files.createDirectories(fleet.getDirectory("host-1").resolve("attachments"))
+                .resolve(directoryName));
+    fleet.stopHost(2);
+    addPhoto(founder, "a", PHOTO);
+    waitUntil(() -> fleet.countHostCopies() == 1 && fleet.countPendingRepairs(0) > 0);
+
+    fleet.startHost(2);
+    fleet.drainFirstHost();
+    waitUntil(() -> fleet.listContentFiles("host-3").size() == 1);
+    Files.delete(obstacle);
+
+    waitUntil(() -> fleet.listContentFiles("host-0").isEmpty());
+    waitUntil(() -> fleet.countPendingRepairs(0) == 0);
+    assertThat(fleet.countHostCopies()).isEqualTo(3);
   }
 
   @Test

@@ -17,6 +17,8 @@ import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.fleet.GroupAdministration;
 import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -157,6 +159,12 @@ final class LocalFleet implements AutoCloseable {
         new Host(
             new HostOptions(keys.get(index), hostList, getDirectory("host-" + index), null, null),
             bucket));
+  }
+
+  int countPendingRepairs(int index) {
+    MeterRegistry registry = new SimpleMeterRegistry();
+    hosts.get(index).bindTo(registry);
+    return (int) registry.get("dundb.attachments.pending.repair").gauge().value();
   }
 
   void stopHost(int index) {
