@@ -74,9 +74,20 @@ One machine of 32 cores, on which other work kept the load at 25 to 95. Each ben
 | 1 | 50 | 0.283 / 0.205 | 0.440 / 0.303 | 1.1 s |
 | 2 | 40 | 0.217 / 0.203 | 0.310 / 0.327 | 1.0 s |
 | 3 | 100 | 0.313 / 0.289 | 0.360 / 0.335 | 1.3 s |
+| 4 | 100 | 0.314 / 0.234 | 0.424 / 0.362 | 4.3 s |
+| 5 to 9, pooled | 5 times 20 | 0.227 / 0.210 | 0.287 / 0.254 | 3.0 to 3.4 s each |
 
-The goal is a p99 within 10%. Runs 2 and 3 meet it, and run 1 does not. The references add 11 to 12 KB, which is 11 ms at that rate. Each joiner also enlarges its group, so a join
-grows from 35 to 97 KB during a run. My guess for run 1, untested, is that its joins were at a size where those bytes cost a round trip.
+The goal is a p99 within 10%. Each joiner stays a member, so a join grows to 93 KB during a long run. Run 4 listed each join, and shows a step:
+
+| Bytes of the join | Joins with / without photos | p50, s | p90, s |
+| --- | --- | --- | --- |
+| Up to 52 KB | 14 / 51 | 0.227 / 0.210 | 0.257 / 0.225 |
+| More | 86 / 49 | 0.317 / 0.326 | 0.356 / 0.348 |
+
+The first flight to an unvalidated address ends at [48 KB](../docs/format-transport.md) and its headers, and more bytes cost a round trip of 100 ms. The group with photos crosses that size earlier, which is the +45% of run 1.
+Runs 5 to 9 have at most 25 members, and stay below it. There the references add 16.3 KB, or 14.5 ms at 9 Mbit/s, to a join that takes 17.5 ms longer: **8% at p50, 6% at p90, and 13% at p99**, which is the second slowest of 100.
+So the link explains the difference, and the goal is missed by 8 ms at p99, and by a round trip for a group within 16 KB below the step. A column type for references would save 4 KB, since they travel as text; their 42 bytes cannot shrink.
+Runs 4 to 9 had four reserved cores of a machine with a load above 70, and 0.02% of steal.
 
 | Run 1 | Goal | Result |
 | --- | --- | --- |
@@ -111,6 +122,19 @@ grows from 35 to 97 KB during a run. My guess for run 1, untested, is that its j
 
 I expected the hash to matter. Dropping it would gain 7%, and a host would no longer find its own damage when a file is read. The rest is the transport's cost per packet.
 
+Two later runs of 1 GB, on four reserved cores of a machine with a load above 50, gave 88 to 115 MB per CPU second with a heap of 128 MB, and 110 to 143 with 1 GB and the profiler. Of the second's 6,922 samples:
+
+| Part | Share | Per packet of 1,215 bytes, at 130 MB/s |
+| --- | --- | --- |
+| The transport's thread | 77% | 7.0 µs |
+| of which `sendmsg` | 18% | 1.6 µs |
+| of which AES-GCM | 15% | 1.4 µs |
+| of which protobuf frames and packets | 22% | 2.0 µs |
+| The attachment's thread: reading, SHA-256 and one copy | 18% | 1.7 µs |
+| The goal of 200 MB/s allows | 65% | 5.9 µs |
+
+So a free attachment layer would reach 160 MB/s. The goal needs packets that are written into their buffer without protobuf messages, and fewer native calls per packet. Both change every session's data path, and were not built.
+
 ## What the tests found
 
 The claims were the weak part. They were [evicted](bugs/attachment-claim-evicted.md), and [ambiguous after a fork](bugs/attachment-of-a-forked-commit.md): the statement above that the rule
@@ -119,6 +143,19 @@ The claims were the weak part. They were [evicted](bugs/attachment-claim-evicted
 [five leftovers of a purge](bugs/attachment-survives-purge.md). It missed the fork and the loss of all hosts, because it never loses a majority, and rarely restores a device after a purge.
 
 A fault test of eight rounds, with 12 devices and a retention period of 60 s, added 516 attachments and verified 2,203 reads without a violation. It had 4 restored hosts, 4 lost or restored devices, and 3 removals.
+
+Three hosts, two nodes and SeaweedFS ran as processes through three outages of the bucket, each with five new photos. All 20 photos were read back intact.
+
+| Outage | Until `replicated` | From the bucket's return until the directories are empty | Objects for the five |
+| --- | --- | --- | --- |
+| Paused for 35 s | 17 s | 2.7 s | 5 |
+| Killed for 38 s | 1.3 s | 0.9 s | 11 |
+| Killed for 47 s, and a host too | 0.7 s | 14.9 s | 12 |
+
+A purge during a fourth outage was not reported until 5.9 s after it, when all 33 objects were gone. The surplus objects are a known issue: all owners retry at about the same time.
+
+A later review and fault test found that attachments were lost [in a move to another fleet](bugs/attachment-lost-in-a-fleet-move.md), and without hosts [with a holder's disk](bugs/attachment-holder-lost-its-disk.md)
+or [its role](bugs/former-writer-erases-last-attachment.md). Each time, a device had forgotten an obligation together with a file or a role.
 
 ## Known costs
 

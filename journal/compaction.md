@@ -45,7 +45,9 @@ These are the causes of those and of the later ones. A seed takes another course
 | 50705 with that trace, 382186 | A synced clone joins again; in the first, its original had left. | A known issue |
 | 44022665, 44022767 | A former host loaded its engine without end, to find the hosts for its attachments. | At most once a minute |
 | 20197, 39320142 | Late heals that no longer reproduce | Not diagnosed |
-| 44000174, 44005333, 44010812, 44012090 | Heals of 10.1 to 13.1 s with delays of 660 to 1,800 ms; the third has no checkpoint. | Not diagnosed |
+| 44005333 | A heal of 10.8 s before any checkpoint. With UDP blocked, a device's next TCP dial reaches the host 7.7 s after the heal. | A late heal; not compaction |
+| 44010812 | A heal of 12.3 s without checkpoints, at a round trip of 1.8 s. A host without the group takes a dial, a round trip for the proof, and two more before the first batch. | The same |
+| 44000174, 44012090 | Heals of 10.1 to 13.1 s with delays of 660 to 1,800 ms | Not diagnosed |
 
 **5,488 further seeds ran on successive versions, against a goal of 50,000. None lost a write or revived a row**, and 9 failed otherwise. About 500 of them had no `COMPACTION`; two batches
 that were stopped, one for a fault of an unreleased change and one for the endless seeds, are not counted.
@@ -58,12 +60,13 @@ The fault test with `--retention-s 2` and 12 devices had no violation in three r
 | `erasure-before-majority` | 10 |
 | `unverified-checkpoint` | 3 |
 
-`CompactedSizeTest` with 1,000,000 upserts of 20,000 rows, one host and two devices; one run on a busy machine, where the compaction took 65 s:
+`CompactedSizeTest` with 1,000,000 upserts of 20,000 rows, one host and two devices, on a busy machine. The first run preceded hashed keys and attachments, and had one writing thread; the second had 32.
 
-| Files of | Before | After | Goal |
+| Files of | Before | After, first run; second | Goal |
 | --- | --- | --- | --- |
-| A device | 652 MB | 42.9 MB | 52.2 MB: 3 times plain SQLite (4.06 MB), and 40 bytes per commit |
-| The host | 559 MB | 34.8 MB | 43.0 MB: twice the snapshot (1.52 MB), and 40 bytes per commit |
+| A device | 638 to 657 MB | 42.9; 41.3 MB | 52.2 MB: 3 times plain SQLite (4.06 MB), and 40 bytes per commit |
+| The host | 555 to 559 MB | 34.8; 34.8 MB | 43.1 MB: twice the snapshot (1.54 MB), and 40 bytes per commit |
+| The compaction took | | 65; 101 s | |
 
 ## Costs
 
@@ -99,7 +102,7 @@ obsolete files, which RocksDB now leaves to a background thread; that was not me
 
 ## Open
 
-- An update that is later than its row's concurrent deletion stays in the tombstone, with its key. [Other keys are hashed](hashed-keys.md).
+- An update that is later than its row's concurrent deletion stays in the tombstone, with its key, [because erasing it loses a write](hashed-keys.md#why-a-purge-leaves-an-update-below-a-tombstone).
 - A returning device applies the hashed keys of a snapshot one by one, at about 40 µs each. Batches would shorten that wait.
 - A removed device counts its unsent notices as writes, so `forget(false)` can refuse. Only a demoted one discards them.
 - A refilled host gets no packed ids, and copies a compacted group by a session instead of in bulk.

@@ -30,5 +30,17 @@ The simulator has the feature `TEXT_KEYS`.
 ## Left out
 
 - A table that a named migration reads keeps its keys, because the deletion of the derived rows starts from them.
-- An update that is later than its row's concurrent deletion keeps the record, and so the key. A newer delete would remove both, but also an offline device's insert of that key.
+- An update that is later than its row's concurrent deletion keeps the record, and so the key. See below.
 - Only the most senior admin erases keys without a purge. Another device could have been demoted, and would then report an unsent write that its app never made.
+
+## Why a purge leaves an update below a tombstone
+
+Device A deletes a row, B updates it later without knowing that, and C, which has seen only the delete, inserts the key again while offline. In version order the row exists with B's value.
+A device that has merged all three has dropped C's value of that column, and a device that has erased B's value lacks the other. So no erasure converges to a row that someone wrote.
+
+| Option for the purge | Result |
+| --- | --- |
+| Delete the row again | It erases the value and the key. Tried by hand in `PurgeTest.keepsAnOfflineInsertOfARowThatWasUpdatedConcurrentlyWithItsDeletion`: C's acknowledged row is lost. An insert-if-absent is ordered at the delete that it saw, however late it is written. |
+| Replace the value by a marker of the same version | On paper: C's row shows a NULL that nobody wrote, also in a NOT NULL column, and the key stays. |
+| Delete it again once every writer has confirmed the update | On paper: safe, but it needs a new confirmation from each writer and a second checkpoint, and one unused device or former id prevents it. |
+| **Keep it** | Chosen, because the others lose or falsify a write. An app that knows the key can insert and delete it. |

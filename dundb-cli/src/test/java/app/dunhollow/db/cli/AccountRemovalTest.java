@@ -335,14 +335,20 @@ class AccountRemovalTest extends AccountFleet {
     Device phone = openDevice("phone", listen);
     phone.getAccount().create();
     Group home = phone.createGroup("Home", SCHEMA);
-    joinGroup(openDevice("friend", listen), home, Role.READER);
-    joinGroup(openDevice("other friend", listen), phone.createGroup("Crew", SCHEMA), Role.READER);
+    Group crew = phone.createGroup("Crew", SCHEMA);
     Device laptop = openDevice("laptop", listen);
     laptop.getAccount().link(phone.getAccount().createLinkCode());
     awaitSynced(laptop);
     waitUntil(() -> Objects.equals(home.getStatus().featureLevel(), 2));
     writeNote(home, home.getAttachments().addAttachment(new ByteArrayInputStream(new byte[10])));
-    laptop.getGroup(home.getId()).awaitReplicated(TIMEOUT);
+    writeNote(crew, "no attachment");
+    // The laptop learns that another member has the rows of both groups.
+    Device friend = openDevice("friend", listen);
+    for (Group group : List.of(home, crew)) {
+      writeNote(joinGroup(friend, group, Role.WRITER), "of the friend");
+      Group copy = laptop.getGroup(group.getId());
+      waitUntil(() -> copy.getPeers().size() == 2 && readNotes(copy).size() == 2);
+    }
 
     phone.getAccount().removeDevice(laptop.getId());
 

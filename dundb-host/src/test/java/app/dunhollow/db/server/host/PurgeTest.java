@@ -195,6 +195,39 @@ class PurgeTest {
   }
 
   @Test
+  void keepsAnOfflineInsertOfARowThatWasUpdatedConcurrentlyWithItsDeletion() throws Exception {
+    Group founder = foundGroup();
+    founder.execute(INSERT, "row", "");
+    openDevice("device-1").joinGroup(founder.createInvitation().text()).awaitWritable(TIMEOUT);
+    devices.remove(1).close();
+    Group inserter = openDevice("device-2").joinGroup(founder.createInvitation().text());
+    inserter.awaitWritable(TIMEOUT);
+    founder.execute("DELETE FROM notes");
+    waitUntil(() -> inserter.query("SELECT * FROM notes").rows().isEmpty());
+    hosts.forEach(Host::close);
+    hosts.clear();
+    Group editor = openDevice("device-1").getGroup(groupId.toString());
+    editor.execute(UPDATE, "edited", "row");
+    inserter.execute("INSERT OR IGNORE INTO notes VALUES ('row', 'inserted again')");
+    devices.remove(1).close();
+    startHosts();
+    waitUntil(() -> editor.getStatus().replicated() && !editor.getConflicts().isEmpty());
+    founder.awaitCaughtUp(TIMEOUT);
+    purgeAndWait(founder);
+
+    Group returned = openDevice("device-2").getGroup(groupId.toString());
+    returned.awaitReplicated(TIMEOUT);
+    returned.awaitCaughtUp(TIMEOUT);
+    founder.awaitCaughtUp(TIMEOUT);
+
+    for (Group group : List.of(founder, returned)) {
+      assertThat(group.query("SELECT body FROM notes").rows())
+          .map(row -> row.getString("body"))
+          .containsExactly("edited");
+    }
+  }
+
+  @Test
   void keepsARowOfAMigrationsDeleteForTheEditOfAnAbsentWriter() throws Exception {
     Group founder = foundGroup();
     founder.execute(INSERT, "row", "done");
