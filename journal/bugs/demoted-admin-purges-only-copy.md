@@ -6,4 +6,4 @@
 - **Fix:** without hosts, nothing is erased until the most senior admin has built or certified the checkpoint, and so holds its commits.
   The first fix applied that only to purges, and the same loss remained after a whole retention period. A second writer's certificate is no proof, because both can have been demoted.
 - **Cost:** a group without hosts whose most senior admin never syncs again keeps its whole log.
-- **Test:** `CompactionTest`.
+- **Test:** `HostlessCompactionTest`.

@@ -4,5 +4,5 @@
 - **Symptom:** The admin built no checkpoint.
 - **Cause:** No writer proposes while the snapshot of a proposal of the last 60 s is on its way, and its builder had vanished.
 - **Fix:** The author of a purge does not wait, since no earlier proposal covers it.
-- **Test:** `CompactionTest.purgeDoesNotWaitForTheSnapshotOfAVanishedBuilder`.
+- **Test:** `HostlessCompactionTest.purgeDoesNotWaitForTheSnapshotOfAVanishedBuilder`.
 - **Cost:** None.

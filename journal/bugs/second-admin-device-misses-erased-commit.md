@@ -5,5 +5,5 @@
 - **Cause:** The certificate of any one device of that admin permitted the erasure, but each of them can remove the others.
 - **Fix:** A proposal awaits every device that this admin has at that time. A restored device stands for its original, or each new phone would stop the compaction.
 - **Rejected:** Awaiting later devices too: one that joins from a snapshot never sees the proposal, so a purge would not end. Such a device gets the commit when it promotes a holder.
-- **Test:** `CompactionTest`.
+- **Test:** `HostlessCompactionTest`.
 - **Cost:** An unused device of that admin stops compaction and purges in a group without hosts, until it syncs or is removed.

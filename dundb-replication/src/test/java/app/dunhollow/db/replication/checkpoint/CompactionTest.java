@@ -11,41 +11,25 @@ import app.dunhollow.db.replication.TestDisk;
 import app.dunhollow.db.replication.TestGroup;
 import app.dunhollow.db.replication.TestMachine;
 import app.dunhollow.db.replication.feature.FeatureSet;
-import app.dunhollow.db.replication.invitation.InvitationOptions;
 import app.dunhollow.db.replication.log.ChainId;
 import app.dunhollow.db.replication.log.Coverage;
-import app.dunhollow.db.replication.log.Entry;
-import app.dunhollow.db.replication.log.EntryLog;
 import app.dunhollow.db.replication.membership.Retention;
 import app.dunhollow.db.replication.membership.Role;
-import app.dunhollow.db.replication.proto.LogRecord;
 import app.dunhollow.db.replication.proto.PendingCheckpoint;
 import app.dunhollow.db.replication.snapshot.CheckpointSlot;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.snapshot.StoredSnapshot;
-import app.dunhollow.db.replication.state.CheckpointStore;
 import app.dunhollow.db.replication.store.RecordStore;
-import app.dunhollow.db.replication.store.RecordType;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class CompactionTest {
-
-  private static final long RETENTION_MILLIS = 600_000;
-
-  private static final InvitationOptions LINK = new InvitationOptions(Role.ADMIN, 600_000, 0, true);
-
-  private TestGroup group;
-  private TestMachine founder;
-  private TestMachine member;
-
+class CompactionTest extends CompactionFixture {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 3})
   void erasesEveryLogAfterTheRetentionPeriodAndNotBefore(int hostCount) {
@@ -176,7 +160,8 @@ class CompactionTest {
     founder.replica.purge();
     founder.replica.flush();
     group.scheduler.advanceTime(3 * RETENTION_MILLIS);
-    assertThat(List.of(founder, member, group.hosts.get(0))).noneMatch(CompactionTest::hasErased);
+    assertThat(List.of(founder, member, group.hosts.get(0)))
+        .noneMatch(CompactionFixture::hasErased);
     group.hosts.get(1).start();
     group.assertWithin(
         4 * RETENTION_MILLIS, () -> hasErased(founder) && hasErased(group.hosts.get(1)));
@@ -211,7 +196,7 @@ class CompactionTest {
     group.waitUntilQuiet();
     founder.powerOff();
     group.scheduler.advanceTime(3 * RETENTION_MILLIS);
-    assertThat(group.hosts).noneMatch(CompactionTest::hasErased);
+    assertThat(group.hosts).noneMatch(CompactionFixture::hasErased);
   }
 
   @Test
@@ -225,7 +210,7 @@ class CompactionTest {
     group.hosts.get(0).clockErrorMillis = 100 * RETENTION_MILLIS;
     founder.writeRow("later");
     group.waitUntilQuiet();
-    assertThat(listMachines()).noneMatch(CompactionTest::hasErased);
+    assertThat(listMachines()).noneMatch(CompactionFixture::hasErased);
   }
 
   @Test
@@ -247,125 +232,6 @@ class CompactionTest {
     group.founder.replica.flush();
     group.assertWithin(1_000, () -> countCommits(group.founder) == 0);
     assertThat(group.addMember().disk.getRows()).isEqualTo(group.founder.disk.getRows());
-  }
-
-  @Test
-  void purgeOfADemotedAdminKeepsTheOnlyCopyOfAnotherWritersCommit() {
-    TestMachine junior = writeOnlyCopyOnDemotedAdmin();
-
-    junior.replica.purge();
-    junior.replica.flush();
-    group.scheduler.advanceTime(RETENTION_MILLIS / 2);
-    group.network.healAllLinks();
-
-    group.assertWithin(60_000, () -> founder.disk.getRows().contains("only copy"));
-  }
-
-  @Test
-  void demotedAdminForwardsAnotherWritersCommitAfterTheRetentionPeriod() {
-    writeOnlyCopyOnDemotedAdmin();
-
-    group.scheduler.advanceTime(4 * RETENTION_MILLIS);
-    group.network.healAllLinks();
-
-    group.assertWithin(600_000, () -> founder.disk.getRows().contains("only copy"));
-  }
-
-  @Test
-  void keepsTheCommitsThatASecondDeviceOfTheSeniorAdminLacks() {
-    startGroup(0);
-    TestMachine laptop = linkDevice(founder);
-    TestMachine holder = group.addMember();
-    group.waitUntilQuiet();
-    group.partition(List.of(laptop), List.of(founder, member, holder));
-    laptop.changeRole(holder, Role.READER);
-    laptop.removeDevice(founder);
-    writeOnlyCopy(holder);
-
-    group.scheduler.advanceTime(4 * RETENTION_MILLIS);
-    group.network.healAllLinks();
-
-    group.assertWithin(600_000, () -> laptop.disk.getRows().contains("only copy"));
-  }
-
-  @Test
-  void promotedHolderDeliversItsCheckpointToASeniorDeviceThatItDidNotKnow() {
-    startGroup(0);
-    TestMachine holder = group.addMember();
-    TestMachine tablet = linkDevice(founder);
-    TestMachine laptop = group.startDevice();
-    List<TestMachine> holders = List.of(founder, member, holder);
-    group.partition(List.of(tablet, laptop), holders);
-    laptop.replica.join(tablet.createInvitation(LINK));
-    group.assertWithin(60_000, laptop::isWritable);
-    group.network.isolateMachine(laptop.transport);
-    laptop.changeRole(holder, Role.READER);
-    laptop.removeDevice(founder);
-    writeOnlyCopy(holder);
-    group.scheduler.advanceTime(RETENTION_MILLIS);
-    holders.forEach(each -> group.network.healLinks(each.transport, tablet.transport));
-    group.scheduler.advanceTime(RETENTION_MILLIS);
-    List.of(founder, tablet).forEach(TestMachine::powerOff);
-    group.network.healAllLinks();
-    group.scheduler.advanceTime(60_000);
-    assertThat(laptop.disk.getRows()).doesNotContain("only copy");
-    assertThat(hasErased(holder)).isTrue();
-
-    laptop.changeRole(holder, Role.WRITER);
-
-    group.assertWithin(60_000, () -> laptop.disk.getRows().contains("only copy"));
-  }
-
-  @Test
-  void erasesWithoutHostsOnceEachDeviceOfTheSeniorAdminHasTheCheckpointOrIsRemoved() {
-    startGroup(0);
-    TestMachine laptop = linkDevice(founder);
-    TestMachine tablet = linkDevice(founder);
-    laptop.powerOff();
-    tablet.powerOff();
-    founder.replica.purge();
-    founder.replica.flush();
-    group.scheduler.advanceTime(60_000);
-    laptop.start();
-    group.scheduler.advanceTime(60_000);
-    assertThat(List.of(founder, member, laptop)).noneMatch(CompactionTest::hasErased);
-
-    founder.removeDevice(tablet);
-
-    group.assertWithin(
-        10_000,
-        () -> Stream.of(founder, member, laptop).allMatch(machine -> countCommits(machine) == 0));
-  }
-
-  @Test
-  void restoredDeviceOfTheSeniorAdminCertifiesForItsLostOriginal() {
-    startGroup(0);
-    TestMachine laptop = linkDevice(founder);
-    laptop.powerOff();
-    group.startRestored(laptop, laptop.disk);
-    group.waitUntilQuiet();
-    assertThat(founder.replica.getMembership().getMembers().get(0).devices()).hasSize(3);
-
-    purge();
-  }
-
-  @Test
-  void erasesWithoutHostsOnlyOnceTheMostSeniorAdminHasTheCheckpoint() {
-    startGroup(0);
-    List<TestMachine> writers = new ArrayList<>(List.of(member));
-    for (int count = 0; count < CheckpointStore.MAX_CERTIFIER_COUNT + 2; count++) {
-      writers.add(group.addMember());
-    }
-    group.waitUntilQuiet();
-    founder.powerOff();
-    member.writeRow("later");
-    group.scheduler.advanceTime(2 * RETENTION_MILLIS);
-    assertThat(writers).allMatch(writer -> countCommits(writer) > 0);
-
-    founder.start();
-
-    group.assertWithin(
-        60_000, () -> writers.stream().allMatch(writer -> countCommits(writer) == 0));
   }
 
   @Test
@@ -424,42 +290,6 @@ class CompactionTest {
   }
 
   @Test
-  void purgeOfAJuniorAdminEndsOnceTheMostSeniorOneHasCertifiedIt() {
-    startGroup(0);
-    TestMachine junior = group.addMember(founder, Role.ADMIN);
-    group.partition(List.of(founder), List.of(member, junior));
-    junior.replica.purge();
-    junior.replica.flush();
-    group.scheduler.advanceTime(60_000);
-    assertThat(List.of(member, junior)).noneMatch(CompactionTest::hasErased);
-
-    group.network.healAllLinks();
-
-    group.assertWithin(
-        60_000,
-        () -> Stream.of(founder, member, junior).allMatch(machine -> countCommits(machine) == 0));
-  }
-
-  @Test
-  void purgeDoesNotWaitForTheSnapshotOfAVanishedBuilder() {
-    startGroup(0);
-    TestMachine verifier = group.addMember();
-    // A builder needs a peer.
-    TestMachine reader = group.addMember(founder, Role.READER);
-    group.partition(List.of(member, reader), List.of(founder, verifier));
-    group.assertWithin(RETENTION_MILLIS, () -> hasProposalOf(member, member));
-    reader.powerOff();
-    group.network.healAllLinks();
-    group.assertWithin(60_000, () -> hasProposalOf(founder, member));
-    member.powerOff();
-
-    founder.replica.purge();
-    founder.replica.flush();
-
-    group.assertWithin(5_000, () -> countCommits(founder) == 0);
-  }
-
-  @Test
   void deviceThatErasesBelowALaterCheckpointThanTheHostsReportsThePurge() {
     startGroup(3);
     TestMachine absent = group.addMember();
@@ -513,44 +343,6 @@ class CompactionTest {
     }
   }
 
-  private void startGroup(int hostCount) {
-    group = new TestGroup(hostCount, 50);
-    founder = group.founder;
-    member = group.addMember();
-    founder.replica.setRetention(RETENTION_MILLIS / 1_000);
-    founder.writeRows("row", 5, 100);
-    member.writeRows("row of the member ", 5, 100);
-    group.waitUntilQuiet();
-  }
-
-  private TestMachine writeOnlyCopyOnDemotedAdmin() {
-    startGroup(0);
-    TestMachine junior = group.addMember(founder, Role.ADMIN);
-    // It confirms the time, without which no retention period ends.
-    TestMachine reader = group.addMember(founder, Role.READER);
-    group.waitUntilQuiet();
-    group.partition(List.of(founder), List.of(member, junior, reader));
-    founder.changeRole(junior, Role.READER);
-    member.writeRow("only copy");
-    group.assertWithin(30_000, () -> member.getStatus().replicated());
-    member.powerOff();
-    return junior;
-  }
-
-  private TestMachine linkDevice(TestMachine present) {
-    TestMachine linked = group.startJoin(present.createInvitation(LINK));
-    group.waitUntilQuiet();
-    assertThat(linked.isWritable()).isTrue();
-    return linked;
-  }
-
-  /** Its author is lost afterwards. */
-  private void writeOnlyCopy(TestMachine holder) {
-    member.writeRow("only copy");
-    group.assertWithin(30_000, () -> holder.disk.getRows().contains("only copy"));
-    member.powerOff();
-  }
-
   private void connectOnly(TestMachine first, TestMachine second) {
     group.network.isolateMachine(first.transport);
     group.network.isolateMachine(second.transport);
@@ -563,43 +355,8 @@ class CompactionTest {
     return status.join().erasedBeforeMillis();
   }
 
-  private void purge() {
-    founder.replica.purge();
-    founder.replica.flush();
-    group.assertWithin(
-        10_000, () -> listMachines().stream().allMatch(machine -> countCommits(machine) == 0));
-  }
-
-  private List<TestMachine> listMachines() {
-    return Stream.concat(group.hosts.stream(), Stream.of(founder, member)).toList();
-  }
-
-  /** Counts the stored commits that hold rows. */
-  private long countCommits(TestMachine machine) {
-    return new RecordStore(machine.disk)
-        .readMessages(RecordType.LOG, 0, Long.MAX_VALUE, LogRecord.parser()).stream()
-            .filter(
-                item ->
-                    !item.getEntry().isEmpty()
-                        && Entry.parse(group.groupId, item.getEntry()).isKnownCommit())
-            .count();
-  }
-
   private static boolean isCertified(TestMachine machine) {
     return machine.replica.getCheckpoints().getPendingList().stream()
         .anyMatch(pending -> pending.getCertifiersCount() > 0);
-  }
-
-  private static boolean hasProposalOf(TestMachine machine, TestMachine builder) {
-    return machine.replica.getCheckpoints().getPendingList().stream()
-        .anyMatch(pending -> pending.getBuilder().equals(builder.identity.getId().bytes()));
-  }
-
-  private static boolean hasErased(TestMachine machine) {
-    return readLog(machine).getAncestry().getErasedPosition() > 0;
-  }
-
-  private static EntryLog readLog(TestMachine machine) {
-    return new EntryLog(new RecordStore(machine.disk));
   }
 }
