@@ -98,6 +98,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [What a host spends its CPU on](fleet-capacity.md)
 - [Throughput at twice a host's capacity](fleet-overload.md)
 - [Admission control](admission-control.md)
+- [Congestion collapse, and the backoff of devices](congestion-collapse.md)
 - [Congestion in front of a host](handshake-throttle.md)
 - [Loading a head record](host-head-cache.md)
 - [Failover between hosts](host-failover.md)
