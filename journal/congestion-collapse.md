@@ -36,8 +36,6 @@ I counted packets by call site, and then read the packets of single sessions. Ea
 
 ## Measurements
 
-RESULTS
-
 ## Options that I did not take
 
 | Option | Reason |

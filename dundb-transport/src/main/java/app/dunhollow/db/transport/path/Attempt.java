@@ -32,7 +32,7 @@ final class Attempt {
   /** When a {@link HostSearch} closes this connection unless it has connected. */
   long connectDeadlineMicros = Long.MAX_VALUE;
 
-  /** Whether this connection has shown that a host is there, and has carried nothing yet. */
+  /** Whether this connection has shown that a host is there, and carries the next flight. */
   boolean awaitsFlight;
 
   boolean open;

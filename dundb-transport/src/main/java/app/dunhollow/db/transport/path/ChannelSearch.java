@@ -413,7 +413,7 @@ public final class ChannelSearch implements PacketListener {
               + policy.drawRetryDelayMicros(retryAfterMillis, nowMicros - firstOverloadMicros);
       roundTimer.moveTo(retryMicros);
       if (hostSearch != null) {
-        hostSearch.handleOverload(attempt.protocol, retryMicros, fleetWide);
+        hostSearch.handleOverload(attempt, retryMicros, fleetWide);
       }
     }
   }

@@ -112,12 +112,14 @@ final class HostSearch {
     datagramsTrustedUntilMicros = untilMicros + ANSWER_MEMORY_MICROS;
   }
 
-  /** The host has refused an attempt over {@code protocol}, until {@code retryMicros}. */
-  void handleOverload(Protocol protocol, long retryMicros, boolean fleetWide) {
+  /** The host has refused {@code attempt}, until {@code retryMicros}. */
+  void handleOverload(Attempt attempt, long retryMicros, boolean fleetWide) {
     stopAttempts();
-    if (protocol == Protocol.DATAGRAM) {
+    if (attempt.protocol == Protocol.DATAGRAM) {
       recordDatagram(retryMicros);
       pool.closeChannels(PacketChannel::isReliable);
+    } else {
+      attempt.awaitsFlight = true;
     }
     if (!getPriority().isLow()) {
       budget.recordOverload(retryMicros, fleetWide);
@@ -228,6 +230,7 @@ final class HostSearch {
       Attempt unused = pool.findLatest(address, attempt -> attempt.awaitsFlight);
       if (unused != null && !probesPresence) {
         unused.awaitsFlight = false;
+        unused.probedMicros = getNowMicros();
         search.sendProbe(unused.channel);
       } else if ((policy.pollUdpSuspicion(address) && budget.getQueueDelayMicros() == 0)
           || (prefersStreams && !trustsDatagrams)) {
@@ -258,7 +261,7 @@ final class HostSearch {
     Attempt previous = pool.findLatest(address, attempt -> attempt.protocol == Protocol.STREAM);
     if (previous != null && !previous.answered) {
       if (nowMicros
-          < previous.startMicros
+          < previous.probedMicros
               + (previous.open
                   ? OPEN_TIMEOUT_MICROS + 4 * budget.getQueueDelayMicros()
                   : timeoutMicros)) {

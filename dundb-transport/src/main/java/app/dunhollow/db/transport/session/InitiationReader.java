@@ -39,6 +39,12 @@ final class InitiationReader {
 
   private static final int FULL_QUEUE_RETRY_MILLIS = 1_000;
 
+  /**
+   * A refused connection stays open for an earlier retry, because a new one costs about eight more
+   * packets. One that does not authenticate is closed after 15 s.
+   */
+  private static final int MAX_REUSE_DELAY_MILLIS = 10_000;
+
   private static final byte[] QUEUED_NOTICE = {Response.QUEUED_FIELD_NUMBER << 3, 1};
 
   /** An authenticated first flight. The network can replay it. */
@@ -202,9 +208,9 @@ final class InitiationReader {
                     queue.addHandshake(
                         bytes.size(),
                         () -> acceptFlight(lastPart, bytes, channel, packet),
-                        () -> refuseOverload(dialId, FULL_QUEUE_RETRY_MILLIS, false)),
+                        () -> refuseOverload(lastPart, FULL_QUEUE_RETRY_MILLIS, false)),
                 (retryAfterMillis, fleetWide) ->
-                    refuseOverload(dialId, retryAfterMillis, fleetWide));
+                    refuseOverload(lastPart, retryAfterMillis, fleetWide));
     if ((!decided || delayMillis > MAX_SILENT_QUEUE_MILLIS) && !channel.isSourceValidated()) {
       channel.sendPacket(QUEUED_NOTICE);
     }
@@ -253,18 +259,22 @@ final class InitiationReader {
   }
 
   /** The queue is shared with other readers, and calls this with its lock held. */
-  private void refuseOverload(long dialId, int retryAfterMillis, boolean fleetWide) {
+  private void refuseOverload(Initiation lastPart, int retryAfterMillis, boolean fleetWide) {
+    boolean reusesConnection =
+        lastPart.getRoundTripHint() > 0 && retryAfterMillis <= MAX_REUSE_DELAY_MILLIS;
     context
         .getEnvironment()
         .scheduler()
         .execute(
             () -> {
-              Flight flight = queuedFlights.remove(dialId);
+              Flight flight = queuedFlights.remove(lastPart.getDialId());
               if (flight != null) {
                 flight.bytesByChannel.forEach(
                     (channel, byteCount) -> {
                       Requests.refuseOverload(channel, byteCount, retryAfterMillis, fleetWide);
-                      channel.close();
+                      if (!(reusesConnection && channel.isReliable())) {
+                        channel.close();
+                      }
                     });
               }
             });

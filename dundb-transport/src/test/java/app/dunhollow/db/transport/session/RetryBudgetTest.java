@@ -113,6 +113,31 @@ class RetryBudgetTest extends SlowLinkFixture {
   }
 
   @Test
+  void deviceWithoutUdpRetriesOnItsRefusedConnection() {
+    virtualNetwork.blockDatagrams();
+    startOutage(25);
+    dials.subList(1, 3).forEach(dial -> dial.stream.close());
+    int[] flightCount = new int[1];
+    server.network.setHandshakeAdmission(
+        (purpose, start, refuser) -> {
+          if (++flightCount[0] < 5) {
+            refuser.refuse(2_000, true);
+          } else {
+            start.run();
+          }
+          return true;
+        });
+    virtualNetwork.healAllLinks();
+    waitUntil(() -> !dials.get(0).dialFailures.isEmpty(), 1_600);
+    long dialCount = client.transport.getDialCount();
+
+    waitUntil(dials.get(0)::isAnswered, 8_500);
+
+    // One socket tries UDP again.
+    assertThat(client.transport.getDialCount()).isLessThanOrEqualTo(dialCount + 1);
+  }
+
+  @Test
   void hostsThatAnswerTurnsAndDropFlightsGetFewerOfBothAndNoConnections() {
     startOutage(25);
     for (TestPeer host : hosts) {
