@@ -83,6 +83,7 @@ final class QuiescenceCheck {
                 donor.hasFounding()
                     && mayAdmit(donor, issued)
                     && !awaitsConfirmation(joiner, donor)
+                    && !isRefusedAHigherRole(joiner, donor)
                     && !lacksSnapshotAndWriter(joiner, donor)
                     && listKnownEndpoints(issued, donor).stream()
                         .anyMatch(endpoint -> connectivity.isReachableAt(donor.machine, endpoint)));
@@ -111,6 +112,17 @@ final class QuiescenceCheck {
     return joiner.group.findRevocableDevices().contains(joiner.getId())
         && donor.getMembership().isUnconfirmed(joiner.getId())
         && ReplicaError.AWAITING_CONFIRMATION.equals(joiner.getStatus().lastError());
+  }
+
+  /** An erased device that has kept its key is still a member, whose role no invitation raises. */
+  private static boolean isRefusedAHigherRole(DeviceReplica joiner, SimulatedReplica donor) {
+    Role role = donor.getMembership().getRole(joiner.getId());
+    ReplicaError error = joiner.getStatus().lastError();
+    return joiner.group.repeatedJoiners.contains(joiner.getId())
+        && role != null
+        && joiner.getLastInvitation().options().role().compareTo(role) < 0
+        && error != null
+        && error.message().contains("an invitation changes no role");
   }
 
   /**
