@@ -447,7 +447,7 @@ class StagedMergeTest {
         .toString();
   }
 
-  /** Verifies the checksums, the indexes and that no copy is left. */
+  /** Verifies the checksums and the indexes, that commits are durable, and that no copy is left. */
   private void assertIntactFile() {
     List<StorageException> damage = new ArrayList<>();
     new FileVerifier(
@@ -457,6 +457,9 @@ class StagedMergeTest {
             damage::add)
         .startVerification();
     assertThat(damage).isEmpty();
+    assertThat(staging.database.getTableStore().getConnection().queryValue("PRAGMA synchronous"))
+        .as("FULL")
+        .isEqualTo(2L);
     assertThat(staging.file.getParent()).isDirectoryNotContaining("glob:**-merge*");
   }
 

@@ -269,7 +269,9 @@ final class CopyMerge implements StagedMerge {
     connection.tryTruncateWal();
   }
 
+  /** The replacement of the file syncs the copy once, so this round need not. */
   private void runLastRound() {
+    getCopy().file().getConnection().disableSyncs();
     listRoundActions().forEach(Runnable::run);
     if (!getCopy().snapshotMerger().finish()) {
       throw StorageException.forFailure("The merge of a verified snapshot failed", null);

@@ -160,6 +160,7 @@ public final class MergeStaging implements SnapshotComparison.Staging {
       checkpointer.cancelCheckpoint();
       formerFileReader = new SqlConnection(file, true, environment);
       live.getConnection().reopen(FileReplacement.getCopy(file), () -> {});
+      live.getConnection().disableSyncs();
       live.store().continueOnCopy(copy.store());
       live.records().reloadRecords();
       live.store().getChecksums().loadAndVerify(live.records(), live.store());

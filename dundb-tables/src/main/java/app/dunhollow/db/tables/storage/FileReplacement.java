@@ -3,9 +3,11 @@ package app.dunhollow.db.tables.storage;
 import app.dunhollow.db.core.files.PrivateFiles;
 import app.dunhollow.db.error.StorageException;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -44,8 +46,8 @@ public final class FileReplacement {
   }
 
   /**
-   * No connection to the copy, and no writer of {@code file}, may be open. After an exception, call
-   * {@link #recoverFile}.
+   * Syncs the copy first. No connection to the copy, and no writer of {@code file}, may be open.
+   * After an exception, call {@link #recoverFile}.
    */
   public static void replaceByCopy(Path file) {
     if (Files.exists(addSuffix(getCopy(file), "-wal"))) {
@@ -53,8 +55,13 @@ public final class FileReplacement {
     }
     runOperation(
         file,
-        () -> Files.move(getCopy(file), getReplacement(file), StandardCopyOption.ATOMIC_MOVE));
-    runOperation(file, () -> installReplacement(file));
+        () -> {
+          try (FileChannel copy = FileChannel.open(getCopy(file), StandardOpenOption.WRITE)) {
+            copy.force(true);
+          }
+          Files.move(getCopy(file), getReplacement(file), StandardCopyOption.ATOMIC_MOVE);
+          installReplacement(file);
+        });
   }
 
   /** Completes an interrupted {@link #replaceByCopy}, and deletes an unfinished copy. */

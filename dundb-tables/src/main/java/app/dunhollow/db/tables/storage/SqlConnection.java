@@ -381,6 +381,11 @@ public final class SqlConnection implements AutoCloseable {
     }
   }
 
+  /** Makes no later commit or checkpoint durable. Nothing may be uncommitted. */
+  public void disableSyncs() {
+    executeUncached("COMMIT; PRAGMA synchronous = OFF; BEGIN");
+  }
+
   /** Changes a setting, also in an aborted transaction. */
   void setPragma(String name, long value) {
     executeUncached("PRAGMA " + name + " = " + value);
