@@ -34,9 +34,6 @@ public final class SendPolicy {
   /** A slow receiver delays the next upload by at most this time. */
   private static final long UPLOAD_TURN_MILLIS = 2_000;
 
-  /** No event reports that a stream's queue has drained. */
-  private static final long UPLOAD_POLL_MILLIS = 50;
-
   private final ReplicaState state;
   private final EventLoop loop;
   private final SyncSessionTable sessions;
@@ -60,6 +57,9 @@ public final class SendPolicy {
   private long zeroCreditMillis = Long.MIN_VALUE;
 
   private long uploadTurnEndMillis = Long.MIN_VALUE;
+
+  /** The turn also ends when the peer has confirmed this prefix. */
+  private long uploadEndPosition;
 
   /** The prefix that the peer may receive before its admission has arrived in order. */
   private long provedPosition;
@@ -214,7 +214,8 @@ public final class SendPolicy {
       sendOffer(session, endPosition);
     }
     long dueEndPosition = unoffered || !peerPulls ? endPosition : requestedPosition;
-    if (!sender.hasSent(dueEndPosition) && (!own || !takesTurns || tryTakeUploadTurn())) {
+    if (!sender.hasSent(dueEndPosition)
+        && (!own || !takesTurns || tryTakeUploadTurn(dueEndPosition))) {
       grantedPosition = dueEndPosition;
     }
   }
@@ -241,19 +242,20 @@ public final class SendPolicy {
   /**
    * Concurrent copies of one author's backlog would all arrive late, while the first copy lets the
    * other uplinks help. If this device has much to pull, those are busy with backlogs of their own.
+   * An empty queue does not end a turn, because a new session sends at a rate that is only assumed.
    */
-  private boolean tryTakeUploadTurn() {
-    long nowMillis = loop.getNowMillis();
+  private boolean tryTakeUploadTurn(long endPosition) {
     for (SyncSession other : sessions) {
-      if (other.getSendPolicy() != this
-          && nowMillis < other.getSendPolicy().uploadTurnEndMillis
-          && other.getChannel().getStream().hasUnsentData()
-          && backlogs.getExpectedBytes() <= SMALL_BACKLOG_BYTES) {
-        loop.runAgainBy(nowMillis + UPLOAD_POLL_MILLIS);
+      SendPolicy policy = other.getSendPolicy();
+      if (policy != this
+          && other.getConfirmations().getPeerStoredPosition() < policy.uploadEndPosition
+          && backlogs.getExpectedBytes() <= SMALL_BACKLOG_BYTES
+          && !loop.pollDeadline(policy.uploadTurnEndMillis)) {
         return false;
       }
     }
-    uploadTurnEndMillis = nowMillis + UPLOAD_TURN_MILLIS;
+    uploadTurnEndMillis = loop.getNowMillis() + UPLOAD_TURN_MILLIS;
+    uploadEndPosition = endPosition;
     return true;
   }
 

@@ -12,6 +12,7 @@ import app.dunhollow.db.replication.proto.SyncMessage;
 import app.dunhollow.db.transport.virtual.Bottleneck;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -43,6 +44,29 @@ class SlowMemberTest {
     writeOffline(members.get(0), 48, 2_000);
 
     group.assertConvergence(10_000, members);
+  }
+
+  @Test
+  void authorSendsFewCopiesIntoTheShortQueueOfASlowUplink() {
+    TestGroup distant = new TestGroup(0, 450);
+    distant.useRelay();
+    List<TestMachine> members = distant.addMembers(17);
+    TestMachine author = members.get(0);
+    author.transport.getUplink().setBytesPerSecond(64_000);
+    author.transport.getUplink().setQueueMillis(500);
+    distant.network.isolateMachine(author.transport);
+    distant.scheduler.advanceTime(8_000);
+    author.writeRows("offline", 24, 4_000);
+    distant.scheduler.advanceTime(4_000);
+    LongSupplier countSentBytes =
+        () ->
+            members.stream().mapToLong(peer -> distant.getLink(author, peer).getByteCount()).sum();
+    long initialBytes = countSentBytes.getAsLong();
+
+    distant.network.healAllLinks();
+
+    distant.assertConvergence(10_000, members);
+    assertThat(countSentBytes.getAsLong() - initialBytes).isLessThan(10 * 96_000);
   }
 
   @Test
