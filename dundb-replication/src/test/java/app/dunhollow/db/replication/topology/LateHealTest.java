@@ -39,6 +39,33 @@ class LateHealTest {
   }
 
   @Test
+  @ExpectedToFail("It takes 26 s")
+  void largeCommitArrivesInTimeSoonAfterTheDelayHasRisen() {
+    TestGroup group = new TestGroup(3, 50);
+    TestMachine member = group.addMember();
+    List<TestMachine> devices = List.of(group.founder, member);
+    for (int index = 0; index < 140; index++) {
+      if (index == 80) {
+        for (TestMachine host : group.hosts) {
+          devices.forEach(
+              device -> group.network.setDelayMillis(device.transport, host.transport, 900));
+        }
+      }
+      group.founder.writeRows("small" + index, 1, 400);
+      group.scheduler.advanceTime(100);
+    }
+
+    group.founder.writeRows("large", 1, 130_000);
+    int rowCount = group.founder.disk.getRows().size();
+    for (long millis = 0; millis < LIMIT_MILLIS; millis += 100) {
+      group.founder.writeRows("later" + millis, 1, 400);
+      group.scheduler.advanceTime(100);
+    }
+
+    assertThat(member.disk.getRows().size()).isGreaterThanOrEqualTo(rowCount);
+  }
+
+  @Test
   void hostedDeviceWithARelayDialsAMemberThatCannotDialIt() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine member = group.addMember();
