@@ -152,6 +152,18 @@ class StagedMergeTest {
   }
 
   @Test
+  void mergeOfFewRowsInManyChunksIsStaged() {
+    builder.execute(
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 6000) INSERT INTO tags SELECT i, hex(randomblob(500)) FROM n");
+    reference.receiveFrom(builder);
+    builder.execute("UPDATE tags SET label = 'edited' WHERE id % 20 = 0");
+    TestSnapshot snapshot = TestSnapshot.build(builder, 20_000);
+
+    assertThat(compareSnapshot(snapshot, reference).stageMerge(snapshot.chunks(), trackCommits()))
+        .isNotNull();
+  }
+
+  @Test
   void openCursorKeepsItsStateAndNewOnesSeeTheMergeAtItsCommit() {
     StagedMerge merge = prepareMergeOfNewRows();
     try (RowCursor cursor = staging.database.openCursor("SELECT id FROM notes", List.of())) {

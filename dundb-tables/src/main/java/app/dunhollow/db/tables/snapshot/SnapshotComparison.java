@@ -46,6 +46,9 @@ public final class SnapshotComparison implements SnapshotCheck {
   /** The heap size of a decoded row without its values. */
   private static final int ROW_OVERHEAD_BYTES = 400;
 
+  /** Scattered rows share no page, so one in each chunk takes as long as 20 adjacent ones. */
+  private static final int CHUNK_OVERHEAD_BYTES = 8 * 1024;
+
   /** The rows of a chunk that differ, with their table ids, and the progress after that chunk. */
   record ComparedChunk(List<DecodedSegment> differences, InstallProgress progress) {}
 
@@ -215,7 +218,8 @@ public final class SnapshotComparison implements SnapshotCheck {
             segments.stream().map(DecodedSegment::tableId).collect(Collectors.toList()),
             keyHashes));
     differingBytes +=
-        (long) keyHashes.length * (ROW_OVERHEAD_BYTES + chunkBytes / countRows(segments));
+        Math.min(chunkBytes, CHUNK_OVERHEAD_BYTES)
+            + (long) keyHashes.length * (ROW_OVERHEAD_BYTES + chunkBytes / countRows(segments));
   }
 
   boolean isUsable() {

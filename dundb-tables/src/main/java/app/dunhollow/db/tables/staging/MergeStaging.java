@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * then, readers, a rollback and a restart see the former one. See journal/snapshot-atomicity.md.
  */
 public final class MergeStaging implements SnapshotComparison.Staging {
-  /** About 4,000 short rows, whose merge into the file itself takes under 100 ms. */
+  /** About 4,000 adjacent or 250 scattered rows, whose direct merge takes about 100 ms. */
   private static final long DEFAULT_MIN_STAGED_BYTES = 2 * 1024 * 1024;
 
   private final Path file;
