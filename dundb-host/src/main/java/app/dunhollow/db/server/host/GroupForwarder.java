@@ -24,6 +24,9 @@ final class GroupForwarder implements EntryForwarder {
   /** So many appends leave without a delay after one from another owner. */
   private static final int PROMPT_APPEND_COUNT = 16;
 
+  /** Takes at least 30 s, after which a stream that never answers is left to the sessions. */
+  private static final int MAX_REPETITION_COUNT = 60;
+
   /** A prefix of the log, and the number of the append that ended with it. */
   private record SentPrefix(long appendNumber, LogPosition prefix) {}
 
@@ -34,6 +37,9 @@ final class GroupForwarder implements EntryForwarder {
 
     /** The number of the latest append that has failed for good, unless a later one is stored. */
     long failedNumber;
+
+    /** Whether the latest failure was the lack of an answer. */
+    boolean unanswered;
 
     long retryNumber;
 
@@ -53,6 +59,9 @@ final class GroupForwarder implements EntryForwarder {
   private final Map<MachineId, Target> targets = new LinkedHashMap<>(0);
   private List<Target> latestTargets = List.of();
   private LogPosition sentPrefix = LogPosition.getDefaultInstance();
+  private Append latestAppend = Append.getDefaultInstance();
+  private boolean repetitionScheduled;
+  private int repetitionCount;
   private long appendCount;
   private long promptUntilAppendCount;
   private int pendingCount;
@@ -98,6 +107,7 @@ final class GroupForwarder implements EntryForwarder {
             .setFrontierHash(log.getAncestry().computeFrontierHash(List.of()))
             .build();
     sentPrefix = prefix;
+    latestAppend = append;
     SentPrefix sent = new SentPrefix(++appendCount, prefix);
 
     Endpoint spareHost = mayDelayAppends() ? sender.selectSpareHost(otherHosts) : null;
@@ -124,7 +134,7 @@ final class GroupForwarder implements EntryForwarder {
       target.tips = List.of();
       target.retryNumber = ++appendCount;
       if (tail == null) {
-        recordFailure(target, appendCount);
+        recordFailure(target, appendCount, /* answered= */ true);
       } else {
         Append.Builder append = createAppend(log.getPrefix(), tail.getEntriesList());
         sendAppend(
@@ -182,6 +192,8 @@ final class GroupForwarder implements EntryForwarder {
       targets.clear();
       latestTargets = List.of();
       sentPrefix = LogPosition.getDefaultInstance();
+      latestAppend = Append.getDefaultInstance();
+      repetitionCount = 0;
     }
   }
 
@@ -208,9 +220,12 @@ final class GroupForwarder implements EntryForwarder {
   }
 
   /** The reports of one host can arrive in another order than their appends were sent. */
-  private void recordReport(Target target, SentPrefix sent, AppendResult result) {
+  private void recordReport(Target target, SentPrefix sent, @Nullable AppendResult result) {
     pendingCount--;
-    if (result.stored()) {
+    if (result == null) {
+      recordFailure(target, sent.appendNumber(), /* answered= */ false);
+    } else if (result.stored()) {
+      repetitionCount = 0;
       if (target.stored == null || target.stored.appendNumber() < sent.appendNumber()) {
         target.stored = sent;
       }
@@ -218,7 +233,7 @@ final class GroupForwarder implements EntryForwarder {
         target.failedNumber = 0;
       }
     } else if (result.tips().isEmpty() || sent.appendNumber() == target.retryNumber) {
-      recordFailure(target, sent.appendNumber());
+      recordFailure(target, sent.appendNumber(), /* answered= */ true);
     } else {
       target.stored = null;
       // A retry covers all appends before it.
@@ -231,12 +246,47 @@ final class GroupForwarder implements EntryForwarder {
   }
 
   /** Only the copy that a majority does not need can wait for the repair. */
-  private void recordFailure(Target target, long appendNumber) {
+  private void recordFailure(Target target, long appendNumber, boolean answered) {
     target.stored = null;
     target.failedNumber = Math.max(target.failedNumber, appendNumber);
-    failed =
-        failed
-            || latestTargets.stream().allMatch(each -> each.failedNumber > 0)
-            || !listener.get().tryDeferAppend(target.host.id(), groupId);
+    target.unanswered = !answered;
+    if (!failed && latestTargets.stream().allMatch(each -> each.failedNumber > 0)) {
+      failed = !tryScheduleRepetition();
+      if (awaitsRepetition(target)) {
+        return;
+      }
+    }
+    failed = failed || !listener.get().tryDeferAppend(target.host.id(), groupId);
+  }
+
+  private boolean tryScheduleRepetition() {
+    if (repetitionCount >= MAX_REPETITION_COUNT
+        || latestTargets.stream().noneMatch(this::awaitsRepetition)) {
+      return false;
+    }
+    if (!repetitionScheduled) {
+      repetitionScheduled = true;
+      repetitionCount++;
+      pendingCount++;
+      sender.scheduleRepetition(() -> executor.execute(this::repeatLatestAppend));
+    }
+    return true;
+  }
+
+  /** An owner that lacks an earlier append reports its tips, and so gets all that it lacks. */
+  private void repeatLatestAppend() {
+    repetitionScheduled = false;
+    pendingCount--;
+    SentPrefix sent = new SentPrefix(++appendCount, sentPrefix);
+    List<Target> awaited = latestTargets.stream().filter(this::awaitsRepetition).toList();
+    awaited.forEach(target -> sendAppend(target, latestAppend, sent, /* spare= */ false));
+    if (awaited.isEmpty()) {
+      failed |= latestTargets.stream().allMatch(each -> each.failedNumber > 0);
+      onReport.run();
+    }
+  }
+
+  private boolean awaitsRepetition(Target target) {
+    return target.failedNumber > 0 && target.unanswered && sender.canRepeatAppend(target.host.id());
   }
 }

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one stream to each other host, which carries the appends of all groups in batches. An
- * append that is refused, late or cut off fails, and its group then syncs in a session. See
- * journal/host-replication-stream.md. Thread-safe.
+ * append that is refused, late or cut off fails, and its {@link GroupForwarder} decides what
+ * follows. See journal/host-replication-stream.md. Thread-safe.
  */
 final class ReplicationSender implements MeterBinder {
   /** The stream type and the protocol version. */
@@ -46,12 +46,14 @@ final class ReplicationSender implements MeterBinder {
   /** Most third copies then share a packet with the second copy of another group. */
   static final long SPARE_DELAY_MILLIS = 50;
 
+  private static final long REPETITION_DELAY_MILLIS = 500;
   private static final long CHECK_INTERVAL_MILLIS = 250;
 
   /** Limits the memory that one slow host takes here and there. */
   private static final int MAX_PENDING_BYTES = 8 << 20;
 
-  private record PendingAppend(Append append, long sentMillis, Consumer<AppendResult> callback) {}
+  private record PendingAppend(
+      Append append, long sentMillis, Consumer<@Nullable AppendResult> callback) {}
 
   private final Machine machine;
   private final FleetPolicy policy;
@@ -59,6 +61,7 @@ final class ReplicationSender implements MeterBinder {
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final LongAdder storedCount = new LongAdder();
   private final LongAdder retriedCount = new LongAdder();
+  private final LongAdder unansweredCount = new LongAdder();
   private final LongAdder failedCount = new LongAdder();
 
   ReplicationSender(Machine machine, FleetPolicy policy) {
@@ -85,15 +88,29 @@ final class ReplicationSender implements MeterBinder {
   }
 
   /**
-   * Calls {@code callback} once, on any thread, with the answer of {@code host}. A {@code spare}
-   * append waits for the next batch to that host, at most {@link #SPARE_DELAY_MILLIS}.
+   * Calls {@code callback} once, on any thread, with the answer of {@code host}, or with null if
+   * that is late or the stream is congested or lost. A {@code spare} append waits for the next
+   * batch to that host, at most {@link #SPARE_DELAY_MILLIS}.
    */
-  void sendAppend(Endpoint host, Append append, boolean spare, Consumer<AppendResult> callback) {
+  void sendAppend(
+      Endpoint host, Append append, boolean spare, Consumer<@Nullable AppendResult> callback) {
     if (!links.computeIfAbsent(host.id(), id -> new Link(host)).tryAdd(append, spare, callback)) {
-      completeAppend(callback, AppendResult.REFUSED);
+      completeAppend(callback, null);
     } else if (spare && !flushScheduled.getAndSet(true)) {
       machine.environment().scheduler().schedule(SPARE_DELAY_MILLIS, this::flushLinks);
     }
+  }
+
+  /**
+   * Returns whether an unanswered append to {@code host} is worth repeating. A session would use
+   * the same congested link, and on a large host, thousands would start together.
+   */
+  boolean canRepeatAppend(MachineId host) {
+    return policy.hasManyGroups() && canReachHost(host);
+  }
+
+  void scheduleRepetition(Runnable task) {
+    machine.environment().scheduler().schedule(REPETITION_DELAY_MILLIS, task);
   }
 
   private void flushLinks() {
@@ -108,19 +125,32 @@ final class ReplicationSender implements MeterBinder {
 
   @Override
   public void bindTo(MeterRegistry registry) {
-    Map.of("stored", storedCount, "retried", retriedCount, "session", failedCount)
+    Map.of(
+            "stored",
+            storedCount,
+            "retried",
+            retriedCount,
+            "session",
+            failedCount,
+            "unanswered",
+            unansweredCount)
         .forEach(
             (result, count) ->
                 FunctionCounter.builder("dundb.replication.appends", count, LongAdder::sum)
                     .tag("result", result)
                     .description(
-                        "Appends to other hosts that were stored, or needed a retry or a repair")
+                        "Appends to other hosts that were stored, retried, refused or unanswered")
                     .register(registry));
   }
 
-  private void completeAppend(Consumer<AppendResult> callback, AppendResult result) {
-    (result.stored() ? storedCount : result.tips().isEmpty() ? failedCount : retriedCount)
-        .increment();
+  private void completeAppend(
+      Consumer<@Nullable AppendResult> callback, @Nullable AppendResult result) {
+    if (result == null) {
+      unansweredCount.increment();
+    } else {
+      (result.stored() ? storedCount : result.tips().isEmpty() ? failedCount : retriedCount)
+          .increment();
+    }
     callback.accept(result);
   }
 
@@ -138,7 +168,7 @@ final class ReplicationSender implements MeterBinder {
     private AppendBatch.Builder batch = AppendBatch.newBuilder();
 
     /** One for each append of {@link #batch}. */
-    private final List<Consumer<AppendResult>> batchCallbacks = new ArrayList<>();
+    private final List<Consumer<@Nullable AppendResult>> batchCallbacks = new ArrayList<>();
 
     /** From the sending of the latest reported append to its report. */
     private long reportDelayMillis;
@@ -154,7 +184,8 @@ final class ReplicationSender implements MeterBinder {
       this.host = host;
     }
 
-    synchronized boolean tryAdd(Append unnumbered, boolean spare, Consumer<AppendResult> callback) {
+    synchronized boolean tryAdd(
+        Append unnumbered, boolean spare, Consumer<@Nullable AppendResult> callback) {
       // Late appends stay in the stream's queue, which must not grow while the host lags.
       boolean lagging =
           reportDelayMillis >= REPORT_TIMEOUT_MILLIS && stream != null && !stream.isWritable();
@@ -224,16 +255,24 @@ final class ReplicationSender implements MeterBinder {
         if (!closed && oldest.sentMillis() + timeoutMillis > getNowMillis()) {
           break;
         }
-        handleReport(AppendReport.newBuilder().setNumber(oldest.append().getNumber()).build());
+        takePending(oldest.append().getNumber());
+        completeAppend(oldest.callback(), null);
       }
       scheduleCheck();
     }
 
-    private void handleReport(AppendReport report) {
-      PendingAppend pending = pendingAppends.remove(report.getNumber());
+    private @Nullable PendingAppend takePending(long number) {
+      PendingAppend pending = pendingAppends.remove(number);
       if (pending != null) {
         reportDelayMillis = getNowMillis() - pending.sentMillis();
         pendingBytes -= pending.append().getSerializedSize();
+      }
+      return pending;
+    }
+
+    private void handleReport(AppendReport report) {
+      PendingAppend pending = takePending(report.getNumber());
+      if (pending != null) {
         boolean stored =
             report.getPosition() == pending.append().getPosition()
                 && report.getRunningHash() == pending.append().getRunningHash();

@@ -7,6 +7,8 @@ import app.dunhollow.db.server.host.VirtualFleet.VirtualHost;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The events that affect all groups of a host, and must load none of their engines. */
 class ManyGroupsTest {
@@ -212,6 +214,40 @@ class ManyGroupsTest {
     }
 
     assertThat(settledCount).isGreaterThanOrEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendsThatNoOwnerAnswersAreRepeatedOnTheStream(boolean thirdOwnerIsLost) {
+    VirtualHost upstream = fleet.hosts.get(0);
+    List<VirtualDevice> writers =
+        connected.stream()
+            .filter(device -> fleet.listOwners(device.groupId).get(0).equals(upstream))
+            .toList();
+    List<VirtualHost> slowHosts = fleet.hosts.subList(1, thirdOwnerIsLost ? 2 : 3);
+    if (thirdOwnerIsLost) {
+      fleet.hosts.get(2).kill();
+      fleet.scheduler.advanceTime(20_000);
+    }
+    double loadCount = countEngineLoads(List.of(upstream));
+    for (VirtualHost host : slowHosts) {
+      host.setWriterPaused(true);
+      // Otherwise the devices would fail over.
+      writers.forEach(device -> fleet.network.cutLinks(device.transport, host.transport));
+    }
+
+    for (int index = 0; index < 2; index++) {
+      for (VirtualDevice writer : writers) {
+        writer.writeText("commit " + index);
+      }
+      fleet.scheduler.advanceTime(ReplicationSender.LARGE_HOST_REPORT_TIMEOUT_MILLIS + 2_000);
+    }
+    assertThat(writers).isNotEmpty().noneMatch(device -> device.replica.getStatus().replicated());
+    slowHosts.forEach(host -> host.setWriterPaused(false));
+    fleet.scheduler.advanceTime(1_000);
+
+    assertThat(writers).allMatch(device -> device.replica.getStatus().replicated());
+    assertThat(countEngineLoads(List.of(upstream))).isEqualTo(loadCount);
   }
 
   @Test
