@@ -191,6 +191,16 @@ final class JoinBenchCommand implements Callable<Integer> {
     if ((oneCore || joinAtStart) && !coldJvm) {
       throw new IllegalArgumentException("--one-core and --join-at-start need --cold-jvm");
     }
+    int linkCount = linkOptions.getProfiles().size();
+    if (linkCount > 1 && updateCount > 0) {
+      throw new IllegalArgumentException(
+          "--updates-before-invitation needs one --link, but there are " + linkCount);
+    }
+    if (donor != Donor.HOSTS && (donor == Donor.DIRECT_MEMBER ? 1 : groupCount) % linkCount != 0) {
+      throw new IllegalArgumentException(
+          "Each founder has one link, so %d profiles in --link need --donor hosts, or relayed-member with a multiple of %d --groups"
+              .formatted(linkCount, linkCount));
+    }
     if (competingFlow) {
       linkOptions.requirePacketLevel("--competing-flow");
     }

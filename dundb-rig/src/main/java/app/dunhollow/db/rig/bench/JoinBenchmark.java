@@ -38,7 +38,7 @@ final class JoinBenchmark {
   private final JoinBenchCommand options;
   private final Testbed testbed;
   private final Dataset dataset;
-  private final LinkProfile profile;
+  private final int maxDelayMillis;
   private final Random random;
   private final Duration timeout;
   private final CompletableFuture<Long> encodedByteCount;
@@ -50,7 +50,11 @@ final class JoinBenchmark {
     this.options = options;
     this.testbed = testbed;
     this.dataset = dataset;
-    profile = options.linkOptions.getProfile();
+    maxDelayMillis =
+        options.linkOptions.getProfiles().stream()
+            .mapToInt(profile -> profile.delay().maxMillis())
+            .max()
+            .orElseThrow();
     random = new Random(options.testbedOptions.getSeed());
     timeout = Duration.ofSeconds(options.timeoutSeconds);
     encodedByteCount =
@@ -109,7 +113,7 @@ final class JoinBenchmark {
           isSequential() ? measureSequentialJoins(batch) : measureConcurrentJoins(batch));
       emulatorLateTime = emulatorLateTime.plus(testbed.getNetwork().getLateTime());
       // The CPU times include the fan-out of the last write.
-      Tasks.sleep(Duration.ofMillis(profile.delay().maxMillis() + 100L));
+      Tasks.sleep(Duration.ofMillis(maxDelayMillis + 100L));
       meters.forEach(CpuMeter::stop);
       invitations.finishBatch();
       LOGGER.info("Checking the rows of {} joiners", joinedMembers.size());
@@ -195,6 +199,7 @@ final class JoinBenchmark {
       try (BulkDownload download = new BulkDownload(network, member.device().machine())) {
         Tasks.sleep(COMPETING_FLOW_LEAD_TIME);
         download.measureGoodput();
+        LinkProfile profile = member.device().machine().getProfile();
         double capacity = profile.getSustainedDownMegabits() * BulkDownload.PAYLOAD_FRACTION;
         return timeJoin(
             member, System.nanoTime(), interruptions, () -> download.measureGoodput() / capacity);
@@ -234,10 +239,13 @@ final class JoinBenchmark {
     // A donor keeps sending until it learns that the joiner has everything.
     Tasks.sleepUntil(endNanos + machine.getRoundTrip().toNanos());
     return new Sample(
+        machine.getProfile().name(),
         machine.getDelay().toMillis(),
         seconds,
         JoinBounds.compute(
-            machine.getRoundTrip(), encodedByteCount.join(), cluster.getPathMegabits()),
+            machine.getRoundTrip(),
+            encodedByteCount.join(),
+            cluster.getPathMegabits(machine.getProfile())),
         receivedByteCount,
         sentByteCount,
         machine.getOfferedByteCount(),

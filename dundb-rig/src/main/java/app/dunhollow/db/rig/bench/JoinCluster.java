@@ -32,7 +32,7 @@ final class JoinCluster {
 
   private final JoinBenchCommand options;
   private final Testbed testbed;
-  private final LinkProfile profile;
+  private final List<LinkProfile> profiles;
   private final Random random;
   private final EmulatedDevice warmupFounder;
   private final List<EmulatedDevice> founders;
@@ -45,7 +45,7 @@ final class JoinCluster {
     this.options = options;
     this.testbed = testbed;
     this.random = random;
-    profile = options.linkOptions.getProfile();
+    profiles = options.linkOptions.getProfiles();
     List<EmulatedDevice> started = startDonors();
     warmupFounder = started.get(started.size() - 1);
     founders = started.subList(0, Math.min(started.size(), options.groupCount));
@@ -91,8 +91,10 @@ final class JoinCluster {
         : List.of(warmupFounder.process());
   }
 
-  /** Returns the lower of a joiner's downlink and its donor's uplink; 0 is unlimited. */
-  double getPathMegabits() {
+  /**
+   * Returns the lower of the downlink of {@code profile} and its donor's uplink; 0 is unlimited.
+   */
+  double getPathMegabits(LinkProfile profile) {
     boolean isDonorOnLink = options.donor != Donor.HOSTS && options.linkOptions.isPacketLevel();
     return LinkProfile.getLowerRate(
         profile.getSustainedDownMegabits(),
@@ -106,11 +108,12 @@ final class JoinCluster {
   List<DatasetGroup> prepareGroups(Dataset dataset) {
     List<DatasetGroup> groups =
         options.warmupJoinCount == 0 ? loadGroups(dataset) : loadGroupsAndWarmUp(dataset);
-    for (EmulatedMachine donor : getDonorMachines()) {
-      configureDonorLink(donor);
+    List<EmulatedMachine> donors = getDonorMachines();
+    for (int index = 0; index < donors.size(); index++) {
+      configureDonorLink(donors.get(index), index);
     }
     if (options.updateCount > 0 && options.donor == Donor.HOSTS) {
-      founders.forEach(founder -> founder.machine().configureLink(profile, random));
+      founders.forEach(founder -> founder.machine().configureLink(getProfile(0), random));
     }
     return groups;
   }
@@ -186,7 +189,7 @@ final class JoinCluster {
         List.of(),
         (machine, index) -> {
           if (index < options.groupCount) {
-            configureDonorLink(machine);
+            configureDonorLink(machine, index);
           }
         });
   }
@@ -204,8 +207,10 @@ final class JoinCluster {
             Tasks.mapInParallel(
                 Math.min((coreCount + 1) / 2, remainingCount),
                 index -> startColdProcess(startIndex + index));
-        started.forEach(joiner -> configureJoinerLink(joiner.machine()));
-        joiners.addAll(started);
+        for (EmulatedDevice joiner : started) {
+          configureJoinerLink(joiner.machine(), joiners.size());
+          joiners.add(joiner);
+        }
       } else {
         startWarmProcess(
             "joiner" + startIndex, Math.min(options.devicesPerProcess, remainingCount));
@@ -229,7 +234,7 @@ final class JoinCluster {
             options.joinerOptions,
             (machine, index) -> {
               if (index < timedCount) {
-                configureJoinerLink(machine);
+                configureJoinerLink(machine, joiners.size() + index);
               } else {
                 machine.configureLink(WARMUP_PROFILE, random);
               }
@@ -239,20 +244,28 @@ final class JoinCluster {
   }
 
   /** Splits the delay so that the relayed path to a founder has exactly that delay. */
-  private void configureJoinerLink(EmulatedMachine joiner) {
+  private void configureJoinerLink(EmulatedMachine joiner, int joinerIndex) {
+    LinkProfile profile = getProfile(joinerIndex);
     joiner.configureLink(profile, random);
-    joiner.setDelay(joiner.getDelay(), joiner.getDelay().minus(getFounderDelay().dividedBy(2)));
+    joiner.setDelay(
+        joiner.getDelay(), joiner.getDelay().minus(getFounderDelay(profile).dividedBy(2)));
   }
 
-  private void configureDonorLink(EmulatedMachine donor) {
+  private void configureDonorLink(EmulatedMachine donor, int donorIndex) {
     if (options.donor != Donor.HOSTS) {
+      LinkProfile profile = getProfile(donorIndex);
       donor.configureLink(profile, random);
-      donor.setDelay(getFounderDelay());
+      donor.setDelay(getFounderDelay(profile));
     }
     donor.setBandwidth(options.donorUplinkMegabits, 0);
   }
 
-  private Duration getFounderDelay() {
+  /** Returns the profile of the joiner or the founder with {@code index}. */
+  private LinkProfile getProfile(int index) {
+    return profiles.get(index % profiles.size());
+  }
+
+  private static Duration getFounderDelay(LinkProfile profile) {
     return Duration.ofMillis(profile.delay().minMillis());
   }
 }

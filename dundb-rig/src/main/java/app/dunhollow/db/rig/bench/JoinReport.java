@@ -44,6 +44,7 @@ record JoinReport(
     implements Report {
 
   record Sample(
+      String link,
       long delayMillis,
       double seconds,
       JoinBounds bounds,
@@ -66,7 +67,7 @@ record JoinReport(
       @Nullable Double operationsPerRow,
       long encodedByteCount,
       String donor,
-      LinkProfile link,
+      List<LinkProfile> links,
       double donorUplinkMegabits,
       int groupCount,
       int batchSize,
@@ -88,7 +89,7 @@ record JoinReport(
               : null,
           encodedByteCount,
           options.donor.toString(),
-          options.linkOptions.getProfile(),
+          options.linkOptions.getProfiles(),
           options.donorUplinkMegabits,
           options.groupCount,
           options.batchSize,
@@ -136,8 +137,7 @@ record JoinReport(
   public List<String> formatLines() {
     double encodedByteCount = (double) parameters.encodedByteCount();
     List<String> lines = new ArrayList<>();
-    Collections.addAll(
-        lines,
+    lines.add(
         "%d rows in %d tables (B = %d bytes) from %s, %s JVM, seed %d"
             .formatted(
                 parameters.rowCount(),
@@ -145,11 +145,10 @@ record JoinReport(
                 parameters.encodedByteCount(),
                 parameters.donor(),
                 parameters.coldJvm() ? "cold" : "warm",
-                parameters.seed()),
-        parameters.link().formatLine(),
-        joinSeconds.formatLine("join time (s)", 3),
-        floorSeconds.formatLine("join floor (s)", 3),
-        budgetSeconds.formatLine("join budget (s)", 3),
+                parameters.seed()));
+    parameters.links().forEach(link -> lines.addAll(formatLink(link)));
+    Collections.addAll(
+        lines,
         budgetRatio.formatLine("time / budget", 2),
         receivedBytes.formatLine("received bytes", 0),
         sentBytes.formatLine("sent bytes", 0),
@@ -183,5 +182,16 @@ record JoinReport(
       lines.add("the emulator lacked CPU for " + emulatorLateMillis + " ms in total");
     }
     return lines;
+  }
+
+  private List<String> formatLink(LinkProfile link) {
+    List<Sample> joins = samples.stream().filter(join -> join.link().equals(link.name())).toList();
+    return List.of(
+        link.formatLine(),
+        Distribution.of(joins, Sample::seconds).formatLine("join time (s)", 3),
+        Distribution.of(joins, join -> join.bounds().floorSeconds())
+            .formatLine("join floor (s)", 3),
+        Distribution.of(joins, join -> join.bounds().budgetSeconds())
+            .formatLine("join budget (s)", 3));
   }
 }

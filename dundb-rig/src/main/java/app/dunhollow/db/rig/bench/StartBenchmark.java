@@ -46,7 +46,7 @@ final class StartBenchmark {
 
   private final StartBenchCommand options;
   private final Testbed testbed;
-  private final LinkProfile profile;
+  private final long encodedByteCount;
   private final Random random;
   private final Dataset dataset;
   private final DatasetGroup group;
@@ -54,16 +54,17 @@ final class StartBenchmark {
   private final StartLauncher launcher;
   private final List<Start> starts = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
-  private Duration roundTrip = Duration.ZERO;
 
   StartBenchmark(StartBenchCommand options, Testbed testbed)
       throws IOException, InterruptedException {
     this.options = options;
     this.testbed = testbed;
     long seed = options.testbedOptions.getSeed();
-    profile = options.linkOptions.getProfile();
     random = new Random(seed);
     dataset = options.datasetOptions.createDataset(seed);
+    encodedByteCount =
+        DatasetEncoder.measureByteCount(
+            dataset, options.datasetOptions.authorCount, LOAD_BATCH_SIZE);
     testbed.startHosts(HOST_COUNT);
     EmulatedDevice founder = testbed.startNode("founder", testbed.getFleetOptions());
     directory = founder.dataDirectory().resolveSibling("starts");
@@ -81,29 +82,28 @@ final class StartBenchmark {
   }
 
   StartReport measureStarts() throws IOException, InterruptedException {
-    long encodedBytes =
-        DatasetEncoder.measureByteCount(
-            dataset, options.datasetOptions.authorCount, LOAD_BATCH_SIZE);
     long[] startTicks = readCpuTicks();
     Duration earlierLateTime = testbed.getNetwork().getLateTime();
     for (int run = 0; run < options.runCount; run++) {
-      for (Kind kind : options.launchers) {
-        for (int coreCount : options.coreCounts) {
-          measureStart(kind, coreCount);
+      for (LinkProfile profile : options.linkOptions.getProfiles()) {
+        for (Kind kind : options.launchers) {
+          for (int coreCount : options.coreCounts) {
+            measureStart(profile, kind, coreCount);
+          }
         }
       }
     }
     long[] endTicks = readCpuTicks();
     return new StartReport(
         group.getSummary().rowCount(),
-        JoinBounds.compute(roundTrip, encodedBytes, profile.getSustainedDownMegabits()),
         starts,
         100.0 * (endTicks[1] - startTicks[1]) / (endTicks[0] - startTicks[0]),
         testbed.getNetwork().getLateTime().minus(earlierLateTime).toMillis(),
         failures);
   }
 
-  private void measureStart(Kind kind, int coreCount) throws IOException, InterruptedException {
+  private void measureStart(LinkProfile profile, Kind kind, int coreCount)
+      throws IOException, InterruptedException {
     if (options.updateCount > 0) {
       group.updateRows(options.updateCount, options.datasetOptions.editPattern);
     }
@@ -111,7 +111,6 @@ final class StartBenchmark {
     String name = "joiner" + starts.size();
     EmulatedMachine machine = testbed.getNetwork().createMachine(name, EmulatedMachine.Role.DEVICE);
     machine.configureLink(profile, random);
-    roundTrip = machine.getRoundTrip();
     Path dataDirectory = directory.resolve(name);
     List<String> command = StartLauncher.getPrefix(testbed, machine, coreCount);
     command.addAll(createCommand(kind, dataDirectory.toString()));
@@ -143,7 +142,11 @@ final class StartBenchmark {
     phaseNanos.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .forEach(phase -> phaseSeconds.put(phase.getKey(), (phase.getValue() - originNanos) / 1e9));
-    starts.add(new Start(kind + " cores=" + coreCount, phaseSeconds, cpuSeconds));
+    JoinBounds bounds =
+        JoinBounds.compute(
+            machine.getRoundTrip(), encodedByteCount, profile.getSustainedDownMegabits());
+    String variant = profile.name() + " " + kind + " cores=" + coreCount;
+    starts.add(new Start(variant, bounds, phaseSeconds, cpuSeconds));
     checkRows(dataDirectory);
   }
 

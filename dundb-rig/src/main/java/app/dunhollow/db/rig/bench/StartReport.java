@@ -18,7 +18,6 @@ import java.util.Map;
  */
 record StartReport(
     long rowCount,
-    JoinBounds bounds,
     List<Start> starts,
     double stealPercent,
     long emulatorLateMillis,
@@ -30,7 +29,8 @@ record StartReport(
    * @param phaseSeconds when each phase ended; the last one is the result
    * @param cpuSeconds the CPU time of the process until then
    */
-  record Start(String variant, Map<String, Double> phaseSeconds, double cpuSeconds) {
+  record Start(
+      String variant, JoinBounds bounds, Map<String, Double> phaseSeconds, double cpuSeconds) {
     double getTotalSeconds() {
       return phaseSeconds.values().stream().reduce(0.0, (earlier, later) -> later);
     }
@@ -42,10 +42,8 @@ record StartReport(
     lines.add(
         String.format(
             Locale.ROOT,
-            "%d rows: floor %.2f s, budget %.2f s; steal %.1f%%, emulator late %d ms",
+            "%d rows; steal %.1f%%, emulator late %d ms",
             rowCount,
-            bounds.floorSeconds(),
-            bounds.budgetSeconds(),
             stealPercent,
             emulatorLateMillis));
     starts.stream()
@@ -66,9 +64,10 @@ record StartReport(
     return line
         + String.format(
             Locale.ROOT,
-            " (%.2f-%.2f) s, CPU %.2f s",
+            " (%.2f-%.2f) s, CPU %.2f s, floor %.2f s",
             totals.min(),
             totals.max(),
-            Distribution.of(runs, Start::cpuSeconds).p50());
+            Distribution.of(runs, Start::cpuSeconds).p50(),
+            runs.get(0).bounds().floorSeconds());
   }
 }

@@ -13,6 +13,8 @@ import app.dunhollow.db.rig.network.LinkProfile.Rates;
 import app.dunhollow.db.rig.network.NetworkEmulator;
 import app.dunhollow.db.rig.network.packet.PacketNetwork;
 import app.dunhollow.db.rig.network.packet.PacketNetwork.TcpSettings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -30,10 +32,12 @@ public final class LinkOptions {
     @Option(
         names = "--link",
         required = true,
+        split = ",",
         paramLabel = "PROFILE",
         description =
-            "One of: broadband, mobile, satellite, worst, narrow, policed, school, school-local.")
-    @Nullable String profileName;
+            "One of: broadband, mobile, satellite, worst, narrow, policed, school, school-local."
+                + " The benchmarks join and start take several, which joiners get in turn.")
+    List<String> profileNames = new ArrayList<>();
 
     @Option(names = "--down-mbit", description = "Downlink rate; 0 is unlimited.")
     @Nullable Double downMegabits;
@@ -116,12 +120,29 @@ public final class LinkOptions {
     }
   }
 
+  /** Returns the link of a command that takes only one. */
   public LinkProfile getProfile() {
+    List<LinkProfile> profiles = getProfiles();
+    if (profiles.size() > 1) {
+      throw new IllegalArgumentException(
+          "--link names " + profiles.size() + " profiles, but this command takes one");
+    }
+    return profiles.get(0);
+  }
+
+  /** Returns each profile that {@code --link} names, with the values of the other options. */
+  public List<LinkProfile> getProfiles() {
+    if (packetOptions == null) {
+      LinkProfile base = LinkProfile.create("byte-level", 0, BYTE_LEVEL_RATES, 0, Impairments.NONE);
+      return List.of(replaceValues(base));
+    }
+    return packetOptions.profileNames.stream()
+        .map(name -> replaceValues(LinkProfile.findByName(name)))
+        .toList();
+  }
+
+  private LinkProfile replaceValues(LinkProfile base) {
     PacketOptions options = requireNonNullElse(packetOptions, new PacketOptions());
-    LinkProfile base =
-        isPacketLevel()
-            ? LinkProfile.findByName(options.profileName)
-            : LinkProfile.create("byte-level", 0, BYTE_LEVEL_RATES, 0, Impairments.NONE);
     String bandwidthName = "--bandwidth-mbit";
     double down = selectValue(bandwidthName, bandwidthMegabits, base.rates().downMegabits());
     double up = selectValue(bandwidthName, bandwidthMegabits, base.rates().upMegabits());
@@ -140,7 +161,7 @@ public final class LinkOptions {
 
   /** Checks these options, and runs {@code body} in a process that can create the network. */
   public int runCommand(Callable<Integer> body) throws Exception {
-    getProfile();
+    getProfiles();
     return isPacketLevel() ? IsolatedRig.runCommand(requireNonNull(command), body) : body.call();
   }
 
