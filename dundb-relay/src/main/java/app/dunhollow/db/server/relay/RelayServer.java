@@ -40,7 +40,7 @@ public final class RelayServer implements AutoCloseable {
                 new SecureRandom(),
                 builder.meterRegistry,
                 builder.authorizer,
-                () -> requireNonNull(EventLoop.findCurrent())::executeInBackground));
+                () -> requireNonNull(EventLoop.findCurrent())::executeAfterRead));
     Gauge.builder("dundb.relay.buffered.bytes", budget::getTotalBytes)
         .description("Memory of the packets that wait for TCP connections")
         .register(builder.meterRegistry);

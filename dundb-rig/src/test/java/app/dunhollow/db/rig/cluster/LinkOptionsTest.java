@@ -10,6 +10,8 @@ class LinkOptionsTest {
   @ParameterizedTest
   @CsvSource({
     "--link lunar, expected one of [broadband",
+    "'--link worst,lunar', expected one of [broadband",
+    "'--link worst,mobile', this command takes one",
     "--loss-percent 1, --link",
     "--link worst --loss-percent 51, --loss-percent is 51",
     "--link worst --burst-packets 0.5, --burst-packets is 0.5",

@@ -56,6 +56,7 @@ public final class EventLoop implements Scheduler {
   // Guarded by this.
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> backgroundTasks = new ArrayDeque<>();
+  private final Queue<Runnable> afterReadTasks = new ArrayDeque<>();
   private @Nullable LoopThread thread;
   private long sleepEndMillis = AWAKE;
   private boolean stopped;
@@ -91,6 +92,14 @@ public final class EventLoop implements Scheduler {
   @Override
   public void executeInBackground(Runnable task) {
     addTask(backgroundTasks, task);
+  }
+
+  /**
+   * Runs {@code task} after the loop has read its sockets. Unlike with the other methods, a task
+   * that renews itself runs only once per read.
+   */
+  public void executeAfterRead(Runnable task) {
+    addTask(afterReadTasks, task);
   }
 
   @Override
@@ -327,6 +336,7 @@ public final class EventLoop implements Scheduler {
         timerCount++;
       }
       eventCount += runTasks();
+      runAfterReadTasks();
       runBackgroundTasks(startNanos);
       // The timers of one millisecond need one wake-up.
       coalescer.recordEvents(eventCount + Math.min(timerCount, 1), nowMillis);
@@ -342,7 +352,8 @@ public final class EventLoop implements Scheduler {
       long endMillis;
       boolean coalescing = group.coalescesWakeUps() && coalescer.isBusy();
       synchronized (EventLoop.this) {
-        boolean idle = tasks.isEmpty() && backgroundTasks.isEmpty() && !stopped;
+        boolean idle =
+            tasks.isEmpty() && afterReadTasks.isEmpty() && backgroundTasks.isEmpty() && !stopped;
         endMillis = idle && backlogStartMillis == NO_BACKLOG ? timers.findNextMillis() : AWAKE;
         sleepEndMillis = coalescing ? AWAKE : endMillis;
       }
@@ -359,6 +370,16 @@ public final class EventLoop implements Scheduler {
       }
       synchronized (EventLoop.this) {
         sleepEndMillis = AWAKE;
+      }
+    }
+
+    private void runAfterReadTasks() {
+      int taskCount;
+      synchronized (EventLoop.this) {
+        taskCount = afterReadTasks.size();
+      }
+      for (int index = 0; index < taskCount; index++) {
+        runTask(pollTask(afterReadTasks));
       }
     }
 

@@ -72,6 +72,45 @@ class EventLoopTest {
     assertThat(takeEvents(1)).containsExactly("shared");
   }
 
+  /** A relay's turns of sending once filled as much time as its reads, so its socket overflowed. */
+  @Test
+  void taskAfterReadRunsOncePerReadHoweverSlowThatIs() throws Exception {
+    Runnable sendingTurn =
+        new Runnable() {
+          private int runCount;
+
+          @Override
+          public void run() {
+            events.add("send");
+            if (++runCount < 3) {
+              loop.executeAfterRead(this);
+            }
+          }
+        };
+    try (DatagramChannel socket = DatagramChannel.open()) {
+      socket.configureBlocking(false);
+      loop.executeAndWait(
+          () -> {
+            try {
+              // An idle datagram socket is always writable, so each turn of the loop selects it.
+              loop.registerSocket(
+                  socket,
+                  SelectionKey.OP_WRITE,
+                  operations -> {
+                    LockSupport.parkNanos(5_000_000);
+                    events.add("read");
+                    return 1;
+                  });
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            loop.executeAfterRead(sendingTurn);
+          });
+
+      assertThat(takeEvents(5)).containsExactly("send", "read", "send", "read", "send");
+    }
+  }
+
   @Test
   void anotherThreadCanAdvanceOrCancelATimerOfASleepingLoop() throws Exception {
     MovableTimer moved = loop.schedule(3_600_000, () -> events.add("moved"));
