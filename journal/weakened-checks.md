@@ -63,3 +63,22 @@ The author of these changes wrote none of the weakened forms. None of the first 
 | `JoinTest.hostDefersAJoin…` allows 6 s instead of 2 s | The former check is an expected failure | A device's hosts take turns in its [retry budget](retry-budget.md). |
 | `RowCorruptor` excused every storage failure of one instant | It excuses a failure only during its own call, as at first. Until the queued rebuild has run, the status may repeat that one error object, and no other. | The first form was wrong: a task that precedes the rebuild publishes the same failure again (seed 43300693). |
 | The simulator failed when a device's open met a full disk (seed 60468) | A release change leaves such a machine down until the heal. Any other exception, or that one without the fault, still fails. | The product reports `STORAGE_FULL` and opens later; `GroupOpeningTest` checks that. |
+
+## Review of the last changes
+
+A model that wrote none of these changes read each removed or changed line of the tests, the simulator and the fault test since commit 7a485dab, and two edits just before it.
+
+| Subject | Result | Reason |
+| --- | --- | --- |
+| `TracingNetwork` decodes a stream with its own group only | As strict | It changes only the printed trace. No invariant reads it. |
+| `AttachmentCheck` left out of a purge each device whose own status was `AWAITING_CONFIRMATION` | **Not as strict**; replaced | A device that wrongly reported that was excused. Now only a restored device may be unconfirmed, the founder confirms it, and it stays in the check. The two copies after each hostless heal are a new requirement. |
+| `StatusClaimTest` read `caught_up` after a wait, and no longer without one | **Not as strict**; restored | The former case still fails. It is an expected failure again, with its known issue. |
+| The five [restored checks](#restored-checks) | Accepted | The first three keep their former limits as expected failures. `RowCorruptor` excuses one error object, until its rebuild. The start on a full disk is a new exemption, for one error code under one fault; promise 3 requires free space. |
+| `QuiescenceCheck` expects no join from an erased member that redeems an invitation for a higher role | Necessary | The manual documents that refusal. The exemption needs a repeated join, the lower role in the donor's membership, and that exact error. |
+| `DerivedStorageTest` lost its expected failure for writes during a snapshot's merge | As strict | `AtomicCatchUpTest` requires the same of the staged merge. The merges without a copy still delay writes, and are a known issue. |
+| `ReusableSnapshotTest` expects a large snapshot, where it expected the commits | A change of the design | It bounds the downloaded bytes instead. |
+| `OpenLimitTest` no longer merges equal assigned keys | Moved | `KeyCollisionTest` has the remaining cases. |
+| `CompactedSizeTest` writes its commits from 32 threads | As strict | The number of commits, their skew and the bounds are the same. |
+| `STAGED_MERGES`, and `DeviceShardTest` with 60 members | Stricter | They only add faults and cases. |
+| The reproduction of a data migration that runs twice calls a named migration | As strict, for that call | Its steps and expected rows are the same, and it requires that the second run took place. The hand-written form still fails, as [the manual](../docs/migrations.md) says. |
+| The planted fault `gate-checks-only-founding-record` | **Did not compile**; repaired | `PlantedFaultsTest` checks only that a patch applies. The other 15 compile. With the repaired patch, one of seeds 1 to 8 failed `NO_EARLY_ACKNOWLEDGEMENT`. |
