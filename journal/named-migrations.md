@@ -29,11 +29,11 @@ Only the bold option was built; the others fail by reasoning. [The format](../do
 
 | Check | Result |
 | --- | --- |
-| `NamedMigrationPropertyTest`: random migrations, writes and sync orders, against one run on SQLite | 700 seeds pass |
+| `NamedMigrationPropertyTest`: random migrations, writes and sync orders, against one run on SQLite | 500 new seeds pass, and 500 with [other statements](#one-name-with-different-statements) on each device. The 700 before them found the faults of the sections below. |
 | The simulator's `NAMED_MIGRATIONS` | 241 seeds pass; in 92 a second device ran the migration before it had the first run |
 | `NamedMigrationRaceTest`: the known races of hand-written migrations | See [the open wrong answers](open-wrong-answers.md) |
 | A node of commit 42a1f311 writes before and after another member's migration, a second one joins, and the first is upgraded and calls it | All show the result of one run, and no conflict |
-| The script that showed the problem, on separate processes with three hosts | Passes in a copy that calls `POST migrations`, and waits for feature level 2 before it stops the second device. The original, with hand-written SQL, still fails. |
+| The script that showed the problem, on separate processes with three hosts | Passes in a copy that calls `POST migrations`. The original, with hand-written SQL, still fails. |
 
 One wrong guess: deleting a derived row whenever its source is deleted. The property test found a stale run whose rows arrived after a newer app
 had deleted the source and kept the derived rows. The tombstone now has the hashes of the keys that stay.

@@ -268,6 +268,7 @@ With invitations that never require a snapshot, 4 of seeds 1-12 now fail `NO_DEL
 | 1107389 | The deletions that an invitation requires were destroyed. No machine can tell that from a holder that is offline. | The reader [states that its tables hold them](bugs/reader-stalls-after-lost-snapshot.md). |
 | 1009264 | The check was wrong twice. A clone's fleet change, concurrent with the deletion, added hosts that `ErasureRules` did not count. And the retention period ended only on the machines that the admin had known, so the new host's clock did not confirm it. | `ErasureRules` requires a receipt from each host that a stored list names, which also replaces its exemption of every group with a host change. All clocks advance. |
 | 91000907 | The check was wrong. An erased reader kept its key and redeemed a writer's invitation, which [changes no role](../docs/membership.md). | `JOIN_COMPLETES` accepts that refusal if the donor has the lower role for that key. |
+| 38000165 | The check was wrong. An unconfirmed device's entry became corrupt before its key arrived, so it showed later writes without it, and was not caught up. That exemption ended at the log's truncation, a second before a snapshot brought the write. | It lasts while that truncation's items are detached. |
 | 1207909 | Several writers in turn discarded an invalid build, and offered their old snapshot. After each answer the host waited for its 10 s timeout, so `replicated` stayed false for longer than `QUIESCENCE` waits. | While an invitation is unserved, a host backs off from 50 ms after an answer, as a device does after its own build. Doing so only if the current snapshot is unchanged failed: an old one of equal weight replaces it. |
 | 1210316 | A reader held a snapshot, and after it two of its own earlier commits that were inside it. A new host could not prove that, refused them, and so confirmed nothing further. | The reader compares its tables with the snapshot, and skips such commits. A host cannot skip them by sequence, because they could be a fork. |
 | 1302021 | An empty host got a snapshot from one device, and then the whole chain of a former writer from a reader. It refused the commits before the snapshot's tip for the rest of the session. | It withdraws a refusal once the parent hashes lead to a commit that it holds. |

@@ -104,6 +104,15 @@ class ConcurrentMigrationTest extends TwoDeviceFixture {
   }
 
   @Test
+  @ExpectedToFail("An UPDATE of a counter is an increment, and those of both runs count")
+  void twoRunsConvertACounterOnce() {
+    executeSynced("CREATE TABLE scores (points INTEGER COUNTER); INSERT INTO scores VALUES (5)");
+    first.execute("UPDATE scores SET points = points * 10");
+    second.execute("UPDATE scores SET points = points * 10");
+    assertSyncedRows("SELECT points FROM scores", "[[50]]");
+  }
+
+  @Test
   void rebuildOverSeveralTransactionsReportsEachConcurrentWrite() {
     first.execute("INSERT INTO costs VALUES (1, 5)");
     second.receiveFrom(first);

@@ -291,7 +291,8 @@ final class DeviceReplica extends SimulatedReplica {
 
   private boolean mayBeRefusedOrUnreadable(Write write) {
     return group.findRefusableWrites().get(write.number())
-        || (getDatabase().hasUnappliedItems() && (!corruptKeys.isEmpty() || lacksContentKey()));
+        || (getDatabase().hasUnappliedItems() && (!corruptKeys.isEmpty() || lacksContentKey()))
+        || (hasTruncatedUnappliedItem && hasDetachedItems());
   }
 
   private boolean lacksContentKey() {

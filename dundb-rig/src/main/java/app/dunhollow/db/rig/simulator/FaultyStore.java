@@ -36,12 +36,17 @@ record FaultyStore(GroupStore store, SimulatedReplica replica, Runnable onCommit
     replica.machine.runCommit(
         changes.hashCode(),
         () -> {
+          boolean hadUnappliedItem =
+              !replica.corruptKeys.isEmpty()
+                  && changes.keySet().stream()
+                      .anyMatch(
+                          key -> RecordType.UNAPPLIED.matchesKey(key) && store.get(key) != null);
           store.commit(changes);
           onCommit.run();
           replica.group.history.recordCommit(replica, new RecordStore(store), changes.keySet());
           replica.group.erasures.recordCommit(replica, new RecordStore(store), changes.keySet());
           if (replica.corruptKeys.removeAll(changes.keySet())) {
-            recordRepair(changes);
+            recordRepair(changes, hadUnappliedItem);
           }
         });
   }
@@ -56,12 +61,13 @@ record FaultyStore(GroupStore store, SimulatedReplica replica, Runnable onCommit
     store.rollback();
   }
 
-  private void recordRepair(SortedMap<ByteString, ByteString> changes) {
+  private void recordRepair(SortedMap<ByteString, ByteString> changes, boolean hadUnappliedItem) {
     World world = replica.machine.world;
     if (changes.keySet().stream().noneMatch(RecordType.DETACHED::matchesKey)) {
       world.trace.countState(RareState.CORRUPT_RECORD_REPLACED);
       return;
     }
+    replica.hasTruncatedUnappliedItem = hadUnappliedItem;
     world.trace.logEvent(replica + " truncates its log");
     world.trace.countState(RareState.LOG_TRUNCATED);
     world.scheduler.execute(replica.group::discardDestroyedWrites);

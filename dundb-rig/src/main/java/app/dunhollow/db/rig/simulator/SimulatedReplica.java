@@ -37,6 +37,9 @@ abstract class SimulatedReplica {
   /** The records that the product reads with a flipped bit until it overwrites them. */
   final Set<ByteString> corruptKeys = new LinkedHashSet<>();
 
+  /** Whether the log had an unapplied item before its latest truncation at a corrupt record. */
+  boolean hasTruncatedUnappliedItem;
+
   SimulatedReplica(SimulatedMachine machine, SimulatedGroup group) {
     this.machine = machine;
     this.group = group;
