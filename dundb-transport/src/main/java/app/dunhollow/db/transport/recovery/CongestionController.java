@@ -279,6 +279,15 @@ final class CongestionController {
     setWindow(windowBytes + packet.byteCount() * growth * shareCount);
   }
 
+  /**
+   * Records an acknowledgement while so little is queued that the delay cannot be this sender's.
+   * Without it, a stream of small messages would keep the minimum round trip of an earlier path.
+   */
+  void recordIdleAck(long nowMicros) {
+    unexplainedDelayMicros =
+        rtt.isCongested() ? Math.min(unexplainedDelayMicros, nowMicros) : Long.MAX_VALUE;
+  }
+
   void recordLost(SentPacket packet, long nowMicros) {
     if (packet.sentMicros() < reportMicros) {
       return;

@@ -291,6 +291,11 @@ public final class ReliableSender {
         repairPolicy.recordPacket(false);
       }
     }
+    if (isOnDatagrams()
+        && congestion.isMeasuring()
+        && source.countQueuedBytes() < CongestionController.TRAIN_BYTES) {
+      congestion.recordIdleAck(nowMicros);
+    }
     pacer.recordAck(acknowledged, nowMicros - ack.getDelayMicros());
     if (dataPath != null && ack.getTrainGapCount() > 0) {
       congestion.recordTrainReport(ack, dataPath.getChannel().getRemoteHost(), nowMicros);

@@ -41,4 +41,24 @@ class DegradedPathTest {
 
     fixture.waitUntil(() -> receiver.receivedBytes == 3_600_000, 10_000);
   }
+
+  @Test
+  void smallMessagesDoNotKeepTheRoundTripOfAnEarlierPath() {
+    RecordedStream sender = fixture.client.open(fixture.server);
+    fixture.scheduler.advanceTime(1_000);
+    RecordedStream receiver = fixture.server.accepted.get(0);
+    for (int index = 0; index < 140; index++) {
+      if (index == 80) {
+        fixture.virtualNetwork.setDelayMillis(
+            fixture.client.transport, fixture.server.transport, 900);
+      }
+      sender.stream.sendMessage(Bytes.wrap(new byte[700]));
+      receiver.stream.sendMessage(Bytes.wrap(new byte[30]));
+      fixture.scheduler.advanceTime(100);
+    }
+
+    sender.stream.sendMessage(Bytes.wrap(new byte[130_000]));
+
+    fixture.waitUntil(() -> receiver.receivedBytes >= 140 * 700 + 130_000, 3_000);
+  }
 }
