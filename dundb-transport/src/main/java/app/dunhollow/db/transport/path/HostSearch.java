@@ -21,6 +21,9 @@ final class HostSearch {
   private static final int OWN_ATTEMPT_COUNT = 2;
   private static final long MIN_FALLBACK_DELAY_MICROS = 250_000;
 
+  /** After this much silence of all hosts, a dial tries TCP once outside of the budget. */
+  private static final long FIRST_FALLBACK_DELAY_MICROS = 3_000_000;
+
   /** After a datagram of the host, TCP is not tried for this long beyond its retry-after. */
   private static final long ANSWER_MEMORY_MICROS = 5_000_000;
 
@@ -55,6 +58,8 @@ final class HostSearch {
   private final DeadlineTimer fallbackTimer;
   private final DeadlineTimer connectTimer;
   private long heldSinceMicros = Long.MAX_VALUE;
+  private long firstAttemptMicros = Long.MAX_VALUE;
+  private boolean hasTriedConnection;
   private int ownAttemptCount;
   private int attemptCount;
   private boolean reserved;
@@ -214,6 +219,7 @@ final class HostSearch {
       return;
     }
     boolean first = attemptCount++ == 0;
+    firstAttemptMicros = Math.min(firstAttemptMicros, getNowMicros());
     budget.recordAttempt(!probesPresence);
     search.beginRound();
     closeReplacedSockets();
@@ -242,15 +248,27 @@ final class HostSearch {
     }
   }
 
-  /** A new process does not know yet whether its network passes UDP, so it needs no budget. */
   private void tryFallback() {
     HostPaths.Path path = search.findHostPath();
     if (path != null
         && !trustsDatagrams()
-        && (budget.tryAcquireFallback(getPriority())
-            || (attemptCount == 1 && !path.measured() && getPriority() == DialPriority.HIGH))) {
+        && (budget.tryAcquireFallback(getPriority()) || isFirstFallbackDue(path))) {
       search.getAddresses().forEach(address -> openConnection(address, path));
     }
+  }
+
+  /**
+   * A new process does not know yet whether its network passes UDP. Otherwise the hosts share the
+   * budget, and the only one that TCP still reaches could be the last.
+   */
+  private boolean isFirstFallbackDue(HostPaths.Path path) {
+    if (hasTriedConnection || getPriority().isLow()) {
+      return false;
+    }
+    return (!path.measured() && getPriority() == DialPriority.HIGH)
+        || (search.isDial()
+            && getNowMicros() - firstAttemptMicros >= FIRST_FALLBACK_DELAY_MICROS
+            && !budget.hasRecentAnswer());
   }
 
   private void openConnection(Address address, HostPaths.Path path) {
@@ -272,7 +290,8 @@ final class HostSearch {
       }
     }
     int connectionNumber = budget.countConnection();
-    if (attemptCount == 1) {
+    if (!hasTriedConnection) {
+      hasTriedConnection = true;
       timeoutMicros = Math.max(timeoutMicros, FIRST_CONNECT_TIMEOUT_MICROS);
     } else if (connectionNumber % LONG_TIMEOUT_FACTOR == 0) {
       timeoutMicros *= LONG_TIMEOUT_FACTOR;

@@ -189,15 +189,18 @@ final class RetryBudget {
     long nowMicros = getNowMicros();
     boolean due =
         nowMicros - fallbackMicros
-            >= (priority.isLow()
-                    || nowMicros - datagramMicros < ANSWER_MEMORY_MICROS
-                    || getQueueDelayMicros() > 0
+            >= (priority.isLow() || hasRecentAnswer()
                 ? RARE_FALLBACK_INTERVAL_MICROS
                 : FALLBACK_INTERVAL_MICROS);
     if (due) {
       fallbackMicros = nowMicros;
     }
     return due;
+  }
+
+  /** Returns whether a host has just sent a datagram, or a late answer. */
+  synchronized boolean hasRecentAnswer() {
+    return getNowMicros() - datagramMicros < ANSWER_MEMORY_MICROS || getQueueDelayMicros() > 0;
   }
 
   /** Records a datagram of any host. */

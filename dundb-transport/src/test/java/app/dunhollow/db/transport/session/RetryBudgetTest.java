@@ -68,6 +68,18 @@ class RetryBudgetTest extends SlowLinkFixture {
         delayMillis == 25 ? 7_500 : 32_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void onlyReachableHostIsFoundOverTcpAfterAnUnreportedLossOfUdp(int hostIndex) {
+    connectAndIsolate(25);
+    virtualNetwork.blockDatagrams();
+    virtualNetwork.healLinks(client.transport, hosts.get(hostIndex).transport);
+
+    dialHosts();
+
+    waitUntil(dials.get(hostIndex)::isAnswered, 7_500);
+  }
+
   @Test
   void reportedNetworkChangeEndsTheBudget() {
     startOutage(25);
@@ -191,16 +203,24 @@ class RetryBudgetTest extends SlowLinkFixture {
   }
 
   private void startOutage(int delayMillis) {
+    connectAndIsolate(delayMillis);
+    dialHosts();
+    scheduler.advanceTime(20_000);
+  }
+
+  private void connectAndIsolate(int delayMillis) {
     virtualNetwork.setDefaultDelayMillis(delayMillis);
     hosts.forEach(host -> client.network.declareHost(host.identity.getId()));
     connectClient().stream.close();
     scheduler.advanceTime(60_000);
     virtualNetwork.isolateMachine(client.transport);
+  }
+
+  private void dialHosts() {
     for (TestPeer host : hosts) {
       DialPriority priority = host.equals(server) ? DialPriority.HIGH : DialPriority.NORMAL;
       dials.add(client.open(host.transport.getEndpoint(), priority, () -> REPLY));
     }
-    scheduler.advanceTime(20_000);
   }
 
   private long countUplinkPackets() {
