@@ -39,7 +39,6 @@ class LateHealTest {
   }
 
   @Test
-  @ExpectedToFail("It takes 26 s")
   void largeCommitArrivesInTimeSoonAfterTheDelayHasRisen() {
     TestGroup group = new TestGroup(3, 50);
     TestMachine member = group.addMember();
