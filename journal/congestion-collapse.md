@@ -36,6 +36,30 @@ I counted packets by call site, and then read the packets of single sessions. Ea
 
 ## Measurements
 
+The model loses one of its three zones for 30 s. Each cell has the packets per device and second that were sent to reachable hosts, and the share of joins, reconnects and commits that were unfinished after 15 s.
+Commits are 47% of those. Each row adds to the previous one, and is one deterministic run.
+
+| Version | The last 10 s without the zone | 30 to 40 s after its return |
+| --- | --- | --- |
+| The transport of 7a485dab | 6.0; 59% | 36.2; 61% |
+| The stored path, and the backoff of dials | 5.1; 51% | 10.3; 61% |
+| No frequent pings on a short path | 2.8; 51% | 7.0; 63% |
+| The device's `busy`, and the hosts' throttle (27dd45c4) | 2.5; 52% | 4.9; 58% |
+| Sessions between hosts outlast a queue | 2.3; 50% | 2.3; 2% |
+| Doubling intervals between pings | 2.2; 49% | 2.7; 40% |
+| **Samples from late acknowledgements, and a delay per session** (60ae7de3) | 0.5; 0 | 0.6; 0 |
+
+The fleet stays near its capacity in the middle rows, so their differences are partly chance. `CongestionCollapseTest` keeps the last row, and `LateAnswerTest` has a case for each cause.
+
+| Other events in the model | 7a485dab | 60ae7de3, or the commit before it |
+| --- | --- | --- |
+| The first 10 s without the zone | 47% unfinished | 17% unfinished; p50 6.6 s. At 3.2 packets per device, none and 1.9 s. |
+| All devices cut off for 20 s | No recovery: 52% unfinished after 30 s | p95 2.3 s in the first 10 s, then normal |
+| The hosts receive a twelfth of their rate for 30 s | Not run at this size; no recovery with 600 devices | **Slow:** 23% unfinished 30 to 40 s later, and falling |
+
+[Region runs](region-runs.md) has the results on separate machines. There, a host's processors are the limit of a storm, and half of their time goes to the kernel and the tunnel.
+So a device without UDP now retries on its refused connection, which by counting saves eight of ten packets. I did not time that by itself.
+
 ## Options that I did not take
 
 | Option | Reason |
@@ -43,6 +67,7 @@ I counted packets by call site, and then read the packets of single sessions. Ea
 | Exponential backoff in complete silence | A device cannot tell a full queue from its own outage, and `ReconnectTest` allows 1.2 s after that. A drop-tail queue passes some probes, and one late answer is enough. |
 | Postponing a suspicion while heartbeats still arrive | Built first. It hid a cut of the uplink for 4 s, where `HeartbeatTest` allows 2 s. The host's `busy` gives the same when it is needed. |
 | One queue delay for all sessions of a device | Built first. A prompt answer of one host erased what another's session had measured. Dials still share one. |
+| Up to 2 s of jitter before an idle device dials the next host | Built. The first 10 s had 15% unfinished instead of 17%, which is within chance, and every failover was 1 s slower. |
 | A sample from every overdue packet | It changed the minimum round trip of paths that had only become 200 ms longer, and `DatagramSizeTest` then saw a black hole. |
 
 ## Wrong guesses
@@ -53,4 +78,5 @@ I counted packets by call site, and then read the packets of single sessions. Ea
 ## What stands in the way
 
 - A joiner, and a process after a network change, know no path, and dial in rounds of 1 s. A heal at 900 ms needs that rate.
-- A device without UDP pays five or more packets for each attempt.
+- A device without UDP pays five or more packets for each turn.
+- If 90% of the packets are dropped, few devices see a late answer, and the others keep the rate of complete silence.

@@ -67,6 +67,8 @@ I did not trace the last devices. The counters suggest those without UDP, and th
 
 ## Congestion
 
+[Congestion collapse](congestion-collapse.md) has the causes that this section did not find.
+
 On separate machines, commit 76cac629 did not recover from a lost zone. Each host accepted 5,000 streams a second and refused few, with 1 ms of queue delay, while its packets stayed at about 85,000 a second
 each way. Only half of a generator's packets arrived. Earlier commits had overloaded the hosts, whose refusals then throttled the devices. **The cause is a guess:** the tunnel dropped packets, each new session was suspected after 1.5 s,
 and flights to all hosts replaced it at once.

@@ -24,11 +24,11 @@ The virtual network counts no SYN, and these devices are the cheapest kind: load
 | Question | Choice | The others |
 | --- | --- | --- |
 | To whom does the budget apply? | Hosts on a path of at most 600 ms | At 900 ms of delay a heal has no second to spare, and such devices are few. Members are no shared resource. |
-| How does a new process know its path? | From its latest ticket | Without it, each app that opened during an outage dialed at the old rate. Those are 27% of the devices after 20 s. |
+| How does a new process know its path? | From its latest ticket; [later](congestion-collapse.md) from an entry of its own | Without it, each app that opened during an outage dialed at the old rate. Those are 27% of the devices after 20 s. |
 | How often? | One packet per 0.8 s, the hosts in turn | One per 6 s would pace a heal by itself, and cost every single device up to 6 s. 1.25 s (0.8 packets a second) was built first, and missed the 1.2 s that `ReconnectTest` allows. |
 | What does a turn send? | 16 bytes that start no handshake | With flights, two thirds of the devices landed on a host without their cursor, ticket and validated address. Flights of several groups also have several packets. |
 | When does a refused device retry? | At a time that the host assigns, at twice its rate of admissions | A delay from the share of refusals let the retries grow with the number of waiting devices. A single queue of reservations would keep the low rate of a storm's first second; slots are filled further as the rate rises. |
-| TCP | One short attempt per 5.5 s, and none while datagrams arrive | None at all would hang a device whose outage ends, unreported, on a network without UDP. |
+| TCP | One short attempt per 5.5 s, and none while datagrams arrive | None at all would hang a device whose outage ends, unreported, on a network without UDP. Each dial also gets one after 3 s of silence; without it, the last of three hosts was found after 19 s instead of 7 s. |
 | A returning host | Dials that only bridged it end at once, and a failed upstream's dial becomes optional | Each device of its groups opened a session with it. |
 | One group's flood of joins | A flight names one of 127 buckets, which take turns | Fair queues after the handshake passed `GroupFloodTest` only for a lucky joiner: its retry still waited behind the flood's. Ten other groups now join within 1.5 s; one needed 18 s. |
 
