@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class AttachmentCheck {
   private final Set<SimulatedMachine> backedUp = new LinkedHashSet<>();
   private final Set<SimulatedDevice> restored = new LinkedHashSet<>();
   private boolean hasPurged;
+
+  /** Without hosts: a lost device that is still a member. */
+  private @Nullable SimulatedDevice silentlyLost;
 
   /** A disk was lost, and the owners may not have been refilled yet. */
   private boolean degraded;
@@ -223,6 +227,8 @@ final class AttachmentCheck {
       world.trace.countState(RareState.ATTACHMENT_HOLDER_REMOVED);
       new MembershipWorkload(probe.group).removeOtherMember(founder, getReplica(device));
       advanceTime(choices.drawLogUniform(10_000));
+    } else if (fleet == null) {
+      silentlyLost = device;
     }
     device.crash();
   }
@@ -241,6 +247,9 @@ final class AttachmentCheck {
    * two devices, have it.
    */
   private void healAndRepair() {
+    if (silentlyLost != null) {
+      ageHolderMarkers(silentlyLost);
+    }
     healFaults();
     advanceTime(ProbeGroup.TIMEOUT_MILLIS);
     for (SimulatedDevice device : devices) {
@@ -274,6 +283,25 @@ final class AttachmentCheck {
                       >= 2);
     }
     degraded &= fleet == null;
+  }
+
+  /** Stands for the 30 days after which the other devices replace the copies on {@code lost}. */
+  private void ageHolderMarkers(SimulatedDevice lost) {
+    String marker =
+        AttachmentEntry.createMarker(
+            AttachmentEntry.HOLDER, AttachmentEntry.getFingerprint(lost.getId()));
+    for (SimulatedDevice device : devices) {
+      device.crash();
+      for (Photo photo : workload.photos) {
+        world
+            .attachments
+            .getDisk(device)
+            .getDirectory(probe.group.getId())
+            .setModifiedMillis(
+                photo.getId() + "." + marker,
+                world.scheduler.getWallMillis() - TimeUnit.DAYS.toMillis(31));
+      }
+    }
   }
 
   /** With hosts, every other device is offline meanwhile. */
