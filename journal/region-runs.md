@@ -216,3 +216,19 @@ Pings stayed below 20 ms, and reached 340 ms during the restart, when a host's o
 After the restart, 4% of operations stayed unfinished because of the generator: it never closed the UDP sockets that a storm had made it open, and so had no descriptors for TCP. It now closes them.
 
 **The next question** is whether the device's backoff and the host's handshake throttle end the collapse at full size, and what each further event of the target then costs.
+
+### With backoff: no collapse at half of the peak
+
+Commit 1fdf3eae, on nine hosts and 48 generators on 24 machines, all EPYC 9005 with at most 0.5 cores of steal. No generator lacked descriptors. One run. The fleet recovered from every event, and no replicated write of the 400,000 groups was lost.
+The processors are faster than those of the collapse, so this run alone does not show that the backoff ended it; [the model](retry-budget.md) does, in virtual time. Times are in seconds.
+
+| Event | Result |
+| --- | --- |
+| None; classrooms | 99.1-99.7% of joins within their budget; 96.6-99.1% |
+| A zone drops all packets | Join p99 6.3, 4.1 and 2.1; 4.5% of commits took over 15 in the first 20 |
+| One slow host; a zone with loss and slow fsync | Join p99 1.2-1.4; 1.3-1.6 |
+| Outage of 20; restart of all hosts; outage of 120 | Convergence p99 10.8; 22.6; 33.1 |
+| An erased host | 5.4 GB at 123 MB/s |
+| The peak; 1.5 times its rates | Join p99 1.9-3.3; 1.8-2.5. Two hosts shed most of their connections. |
+
+**The next question** is whether the fleet also recovers at the whole peak, where the loss of a zone leaves too little CPU. That stands in for the slower processors.
