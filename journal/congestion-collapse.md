@@ -80,3 +80,6 @@ So a device without UDP now retries on its refused connection, which by counting
 - A joiner, and a process after a network change, know no path, and dial in rounds of 1 s. A heal at 900 ms needs that rate.
 - A device without UDP pays five or more packets for each turn.
 - If 90% of the packets are dropped, few devices see a late answer, and the others keep the rate of complete silence.
+- **The hosts' processors.** In one run at half of the peak on separate machines (27dd45c4, EPYC 9005), I followed one host. Without a zone it had 0.3 to 1.0 of its 8 cores idle for 30 s, with 2.2 to 2.8 in the kernel and the tunnel. It sent 85,000 packets a second,
+  of which about 35,000 were heartbeats by counting. In the first 8 s it dropped up to 28,000 a second at its sockets. After an outage of 120 s it refused 9,000 to 15,000 dials a second, and served 1,100 to 2,000 streams.
+  Those refusals are about its 46,000 waiting sessions divided by the 5 s of its longest retry-after. No backoff of a device shortens the 18 s or more that it then needs to serve them.
