@@ -85,3 +85,4 @@ Flyway and Liquibase users would then need [the recipe](../docs/migrations.md#fl
 | A decimal beside JSON text | `numbers_become_decimal_text`: the decimal stays text, and each equal number becomes that text | Fixes it, and no other test fails. But the far more common `SELECT amount FROM t UNION SELECT ?` would then return text for a number. |
 | A decimal in a sorted compound query | An outer query sorts | Built for named results of the outermost query. |
 | A decimal of 16 digits in a text write | Each equal REAL becomes the decimal's text | Built for result expressions. A star or VALUES has none to rewrite. |
+| An account is `synced` while a group has its removed device as another member | The refused order stays pending | Fixed. Deriving that state from the directory was rejected, because a removed device may join such a group again. |

@@ -50,6 +50,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What a removed member, a replaced key and the thief of a device cannot do. */
 class AccountRemovalTest extends AccountFleet {
   @Test
+  void accountIsNotSyncedWhileItsRemovedDeviceIsAnotherMemberOfAGroup() {
+    Group club = openDevice("friend").createGroup("Club", SCHEMA);
+    Device phone = openDevice("phone");
+    Device tablet = openDevice("tablet");
+    joinGroup(phone, club, Role.WRITER);
+    joinGroup(tablet, club, Role.WRITER);
+    phone.getAccount().create();
+    tablet.getAccount().link(phone.getAccount().createLinkCode());
+    awaitSynced(tablet);
+    String tabletId = tablet.getId();
+    tablet.close();
+    awaitSynced(phone);
+
+    phone.getAccount().removeDevice(tabletId);
+    AccountStatus status = phone.getAccount().awaitSynced(Duration.ofSeconds(5));
+
+    assertThat(listDeviceIds(club)).contains(tabletId);
+    assertThat(status.synced()).isFalse();
+    assertThat(status.pendingGroupIds()).containsExactly(club.getId());
+
+    club.removeDevice(tabletId);
+
+    awaitSynced(phone);
+    assertThat(phone.getAccount().getStatus().lastError()).isNull();
+  }
+
+  @Test
   void removedMembersKeyGetsNothing() {
     Device phone = openDevice("phone");
     String key = phone.getAccount().create();

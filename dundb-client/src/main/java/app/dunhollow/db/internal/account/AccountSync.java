@@ -73,6 +73,7 @@ public final class AccountSync {
   private final JoinPriorities priorities;
   private final Map<GroupId, Settled> settledGroups = new ConcurrentHashMap<>();
   private final Map<GroupId, Supplier<GroupStatus>> directoryExchanges = new HashMap<>();
+  private final Set<GroupId> groupsAwaitingAdmin = new HashSet<>();
   private final Set<GroupId> unreplicatedGroups = new HashSet<>();
   private final Map<GroupId, Long> levelDeadlines = new HashMap<>();
   private final Map<MachineId, Long> firstSeenMillis = new HashMap<>();
@@ -530,6 +531,11 @@ public final class AccountSync {
     store.retainRemovals(
         (device, other) -> !other.equals(groupId) || result.pendingRemovals.contains(device));
     removedDevices.addAll(result.removedDevices);
+    if (result.awaitsAdmin) {
+      groupsAwaitingAdmin.add(groupId);
+    } else if (result.pendingRemovals.isEmpty() && groupsAwaitingAdmin.remove(groupId)) {
+      errors.remove(groupId);
+    }
     if (result.error != null) {
       errors.put(groupId, result.error);
     }

@@ -60,6 +60,9 @@ final class GroupUpdate {
   /** No machine keeps the group below the level that this device's registration needs. */
   final boolean awaitsLevel;
 
+  /** The {@link #error} belongs to one of {@link #pendingRemovals}, and ends with it. */
+  boolean awaitsAdmin;
+
   boolean needsDirectoryExchange;
   boolean hasAppended;
   @Nullable SyncError error;
@@ -181,8 +184,12 @@ final class GroupUpdate {
   }
 
   private void applyRemoval(MachineId device) {
-    if (removeDevice(device) && isListed(device)) {
+    boolean isAllowed = removeDevice(device);
+    // The refused removal of another member's device stays pending until an admin has made it.
+    if (isListed(device) && (isAllowed || !createLinks().listDevices().containsKey(device))) {
       pendingRemovals.add(device);
+      pending = true;
+      awaitsAdmin |= !isAllowed;
     }
   }
 
