@@ -232,3 +232,22 @@ The processors are faster than those of the collapse, so this run alone does not
 | The peak; 1.5 times its rates | Join p99 1.9-3.3; 1.8-2.5. Two hosts shed most of their connections. |
 
 **The next question** is whether the fleet also recovers at the whole peak, where the loss of a zone leaves too little CPU. That stands in for the slower processors.
+
+### At the whole peak
+
+Commit c1febef4, on the same kind of machines, with 1,000 joins a second in the burst. One run; no replicated write was lost. Without an event, 94% of joins were within their budget, and a host's machine used 4.7 to 6.7 of its 8 cores.
+
+| Seconds | Event | Joins unfinished after 15 s | Commits unfinished | One host's cores: user; kernel and tunnel; idle | Its work that waits for admission |
+| --- | --- | --- | --- | --- | --- |
+| 20-30 | None | 0 | 0 | 2.7; 2.1; 3.1 | 0 |
+| 50-60 | The burst | 0.7% | 12% | 4.1; 2.6; 1.1 | 400 |
+| 70-80 | A zone is cut off | 59% | 99.8% | 3.4; 3.2; 1.2 | 22,000 |
+| 110-120 | 20 s after its return | 4.4% | 64% | 3.9; 2.8; 1.0 | 67,000 |
+| 150-160 | 60 s after | 0 | 13% | 4.3; 2.3; 1.3 | 1,700 |
+| 210-220 | 120 s after, and 10 s after a slow host | 0 | 0.5% | | |
+
+**The fleet recovers, but nine such hosts have no room for a fault at the peak.** The burst alone leaves one idle core. Without a zone, the peak needs 1.5 times the 4.7 to 6.7 cores, before the burst and before a third of the devices reconnect.
+The kernel and the tunnel take 40% of that, and the JVMs' share is 39% network threads, 39% workers and 15% garbage collection. Generators had turns of up to 6.8 s during the cut, so its figures are no exact latencies.
+After the 20 s outage 10% of the devices, and after the restart 16%, had not converged within the benchmark's limit. Between seconds 83 and 107 a host had up to 2.7 idle cores while its waiting work grew; I did not find what held its admission back.
+
+**The last question** is what the final code does at half of the peak, at the peak, and at three times the peak.
