@@ -131,6 +131,10 @@ final class MembershipWorkload {
     for (DeviceReplica admin : group.getDevices()) {
       if (admin.canAdminister()) {
         for (MachineId device : MembershipChecker.listUnconfirmed(admin.getMembership())) {
+          if (!MembershipChecker.listUnconfirmed(admin.getMembership()).contains(device)) {
+            // An earlier confirmation has put a removal of this device into effect.
+            continue;
+          }
           ByteString confirmation;
           try {
             confirmation = createEditor(admin).createConfirmation(device);
