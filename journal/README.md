@@ -56,6 +56,7 @@ decision: the options that were tried, their numbers, and what failed.
 - [Entry ids, ancestry and frontiers](entry-ids-and-frontiers.md)
 - [Slack in the heal budget](heal-slack.md)
 - [When a returning host may answer](host-catch-up.md)
+- [Groups without hosts and classrooms: each goal and its measurement](hostless-goals.md)
 - [The last seconds of a heal](late-heals.md)
 - [Finding the other members without a full mesh](member-search.md)
 - [Neighbors on hash rings, and ranges that the receiver pulls](neighbor-rings.md)

@@ -37,3 +37,29 @@ again. In 214074 (11.1 s) a clone caused a false assumption on a congested link.
 
 On real processes, the hostless heal after 300 s of isolation took 9.6 s in one run and 11.0 s in another, although the second
 machine was then running no other heal and no simulator. So contention from outside does not explain it. It has not been traced.
+
+## The open seeds
+
+These fail on commit a5d58fae. A model followed the last write through each trace, most of them on 7a485dab; no cause was confirmed by an experiment unless a test is named.
+None exceeds 10 s by delay and transfer alone. Of 3,000 new seeds on 7a485dab, three had a late heal.
+
+| Seed | Heal, s | Where the time goes |
+| --- | --- | --- |
+| 1500 | Over 70 | Two hosts with many groups are cut off from each other, and the third passes nothing on. `ManyGroupsTest` waits 225 s, for the periodic comparison. |
+| 90001951 | Over 70 | The author reaches only a member that joined in its absence. That member [dials no earlier one at its own relay](bugs/relayed-members-not-dialed.md) once it has its neighbors. |
+| 8002001 | 28.2 | The first flight to the only reachable host leaves 9 s after its dial. On 7a485dab it left at once, and the heal took 18.4 s: a large commit is stored and forwarded on five links of 1 Mbit/s. |
+| 91002219 | 17.8 | UDP has just been blocked, and the retry budget reaches the only host after 15 s. |
+| 157 | 15.3 | A restored clone needs a checkpoint. Its request waits behind its own backlog until 8.1 s, and the snapshot costs another round trip. |
+| 44005333, 5003902 | 10.8, 12.1 | UDP was blocked during an old dial, which tries TCP in every fifth round: the host hears of it after 7.7 s. |
+| 90002193, 5000955 | 12.2, 11.2 | UDP is blocked; new TCP connections, and then an offer and a request on the way. |
+| 71986 | 10.2 | A restarted host with many groups holds its devices for 5.7 s, and then needs a session with another host. |
+| 90001386 | 11.8 | Two paused hosts each wait 5 s for an owner that they cannot reach, on a path of five hops. |
+| 14002177 | 11.2 | The author's session with the useful host stays passive for about 4 s, because its upstream has not reported a cut. |
+| 44010812, 8000411 | 12.3, 11.9 | An empty host or a restored author needs a proof, and the backlog then crosses two links of 1 Mbit/s. |
+| 80196, 7001561 | 11.9, 12.5 | Large commits are stored and forwarded by two or three hosts, on links of 1 Mbit/s. |
+| 80271 | 10.3 | A new clone's write reaches a host after 8.4 s, and needs two more hops. |
+| 7000938, 39410245, 39410295 | 11.8, 12.8, 10.1 | Not traced. The first and the last have no UDP. |
+
+Seeds 5244, 70810, 382191 and 5000572 failed on earlier commits, and pass now. No fix explains that, so their courses may only have changed.
+
+**The rows on members that do not find each other stay open.** Each needs devices or hosts that keep dialing members which are almost always just offline, or a new message by which a member asks its relay for later ones.

@@ -9,6 +9,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events that affect all groups of a host, and must load none of their engines. */
 class ManyGroupsTest {
@@ -104,6 +105,24 @@ class ManyGroupsTest {
         .forEach(host -> fleet.network.cutLinks(member.transport, host.transport));
     long exchangeNumber = member.replica.requestExchange(/* needsMajority= */ true);
     fleet.waitUntil(() -> member.replica.getStatus().isCaughtUpSince(exchangeNumber));
+
+    assertThat(member.texts).isEqualTo(founder.texts);
+  }
+
+  @Test
+  @ExpectedToFail("An owner does not pass appends on to an owner that their sender cannot reach")
+  void writeCrossesTheThirdOwnerWhileTwoAreCutOffFromEachOther() {
+    VirtualDevice founder = connected.get(0);
+    VirtualDevice member = founder.startJoiner().awaitWritable();
+    List<VirtualHost> owners = fleet.listOwners(founder.groupId);
+    fleet.network.cutLinks(founder.transport, member.transport);
+    fleet.network.cutLinks(owners.get(0).transport, owners.get(2).transport);
+    owners.subList(1, 3).forEach(host -> fleet.network.cutLinks(founder.transport, host.transport));
+    owners.subList(0, 2).forEach(host -> fleet.network.cutLinks(member.transport, host.transport));
+    fleet.scheduler.advanceTime(30_000);
+
+    writeAndReplicate(List.of(founder));
+    fleet.scheduler.advanceTime(10_000);
 
     assertThat(member.texts).isEqualTo(founder.texts);
   }

@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -84,7 +82,7 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("A partial heal takes 11.2 s; not diagnosed")
+  @ExpectedToFail("A partial heal takes 11.2 s; see journal/late-heals.md")
   void partialHealWithZonesIsTimely() {
     assertThat(
             runCommand(
@@ -127,29 +125,29 @@ class SimulationTest {
   }
 
   @Test
-  @ExpectedToFail("Some heals exceed their budget while links stay cut")
-  void everySeedWithAnOpenFailurePasses() {
-    assertThat(
-            LongStream.of(5000572, 5000955, 5003902, 7000938, 7001561, 8000411, 8002001)
-                .parallel()
-                .mapToObj(
-                    seed ->
-                        runRegressionSeed(
-                            seed
-                                + ","
-                                + String.join(
-                                    " ", Stream.of(Feature.values()).map(Feature::name).toList()))))
-        .noneMatch(line -> line.startsWith("FAILED"));
+  @ExpectedToFail("Some heals exceed their budget; see journal/late-heals.md")
+  void everySeedWithALateHealPasses() {
+    assertSeedsPass(
+        157, 71986, 80196, 80271, 5000955, 5003902, 7000938, 7001561, 8000411, 39410245, 39410295,
+        44005333, 44010812, 90001386, 90002193);
   }
 
   @Test
-  @ExpectedToFail(
-      "Heals at 1,800 ms take 10.8 and 12.3 s, and two synced clones join again; not diagnosed")
+  @ExpectedToFail("The retry budget delays the dial of the only reachable host by 9 and 15 s")
+  void everySeedWithADelayedDialPasses() {
+    assertSeedsPass(8002001, 91002219);
+  }
+
+  @Test
+  @ExpectedToFail("No member dials an earlier one that uses the same relay")
+  void memberThatReachesOnlyALaterMemberSyncsWithoutHosts() {
+    assertSeedsPass(90001951);
+  }
+
+  @Test
+  @ExpectedToFail("Two synced clones join again; not diagnosed")
   void seedsFromTheSearchWithCheckpointsPass() {
-    assertThat(
-            LongStream.of(44005333, 44010812, 50705, 382186)
-                .mapToObj(seed -> runCommand("--first-seed", Long.toString(seed), "--seeds", "1")))
-        .allMatch(output -> output.contains("1 seeds, 0 failed"));
+    assertSeedsPass(50705, 382186);
   }
 
   @Test
@@ -163,6 +161,14 @@ class SimulationTest {
 
     assertThat(secondTrace).hasSizeGreaterThan(100).isEqualTo(firstTrace);
     assertThat(Simulation.runSeed(21, features, directory, null)).isEqualTo(traced);
+  }
+
+  /** Stops at the first failure, so an expected failure costs one run. */
+  private static void assertSeedsPass(long... seeds) {
+    for (long seed : seeds) {
+      assertThat(runCommand("--first-seed", Long.toString(seed), "--seeds", "1"))
+          .contains("1 seeds, 0 failed");
+    }
   }
 
   /** Runs the row of {@code seed} without its lower slack. */
