@@ -5,9 +5,9 @@ Heals are at 900 ms, with 3% of loss over UDP and none otherwise. A range covers
 
 | Case | Goal | Measured | What stands in the way |
 | --- | --- | --- | --- |
-| 40 devices, isolated for 20 s | 8 s | Virtual, five seeds: 7.0, 7.5, 7.9, **8.1, 8.4**@UDP@ | 4.1 s until the first commits, three more hops, and a retransmission for the last tenth; see [the rings](neighbor-rings.md#second-pass). |
+| 40 devices, isolated for 20 s | 8 s | Virtual, five seeds: 7.0, 7.5, 7.9, **8.1, 8.4** | 4.1 s until the first commits, three more hops, and a retransmission for the last tenth; see [the rings](neighbor-rings.md#second-pass). |
 | The same for 300 s | 14.2 s | Virtual, two seeds: **16.3-16.8** | The busiest device sends 7.2-7.9 MB, which take 12 s; the median is 3.3 MB. [Moving its requests gained nothing](neighbor-rings.md#third-pass). |
-| The same for 20 s over TCP | 10 s | Virtual, two seeds: 9.9-10.0@TCP@ | |
+| The same for 20 s over TCP | 10 s | Virtual, two seeds: 9.9-10.0 | |
 | The same over `wss` | 10 s | Real, 12 cores, two heals each: halves 6.9-7.5; isolated **10.3-11.1** | In [a traced heal](transport-tcp-heals.md#without-hosts) of 9.9 s, the relays are reached after 2.5-3.5 s, the first commits arrive after 3.5-5.5 s, and the rest is three hops in slow start. The slower heal used 7 cores, so CPU does not explain it. |
 | 300 devices, isolated for 20 s | 10 s | Virtual, one seed: 9.4 | |
 | The same with 270 offline | 10 s | Virtual, one seed: 6.0. Real, 12 cores, 260 offline: 8.4; halves 5.3 | |
@@ -18,7 +18,7 @@ Heals are at 900 ms, with 3% of loss over UDP and none otherwise. A range covers
 | 300 devices with hosts, 40 commits/s, 100 ms | 1.1 s | Virtual, one seed: 0.9 | |
 | `school`, UDP | p99 1.4x; 1.35 B | Virtual, 300 joins: 1.24x; 1.32 B. Real, 60: 1.29x; **1.36 B** | |
 | `school`, TCP | The same | Virtual: 1.22x; 1.16 B. Real: **1.93x; 1.39 B** | The six slowest joiners have 716-847 ms. At 1% of loss their windows stay small, and [more connections overflow the queue](classroom-joins.md#what-failed). Virtual TCP has no loss. |
-| `school-local`, UDP | p99 8 s | Virtual, 300 joins: 4.7. Real, 60: **10.4**, the median 4.1 | Five joins exceed 8 s, all with 595-867 ms. They had started on the donor's full link, and received 1.7-2.0 B. See [short queues](classroom-joins.md#short-queues). |
+| `school-local`, UDP | p99 8 s | Virtual, 300 joins: 4.7. Real, 60: **10.4**, the median 4.1 | Five joins exceed 8 s, all with 595-867 ms. They received 1.7-2.0 B, probably from both the donor and their peers. See [short queues](classroom-joins.md#short-queues). |
 | `school-local`, TCP | The same | Virtual: 7.5. Real: **20.1**, the median 5.5 | The two slowest have 740 and 867 ms, and the third takes 13.2 s. Before short queues, the slowest took 17.5 s and the median 7.6 s; each is one run. |
 | One relayed phone, UDP; TCP | p99 15 s | Virtual, 300 joins: 8.4; 7.1. Real, 100 in 20 s: 4.8; 6.3 | |
 
