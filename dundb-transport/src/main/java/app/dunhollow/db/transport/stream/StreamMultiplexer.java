@@ -9,11 +9,9 @@ import com.google.protobuf.ByteString;
 import java.net.ProtocolException;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +31,16 @@ public final class StreamMultiplexer implements SegmentSource {
   private final UnauthorizedQuota quota;
   private final Runnable onSegment;
   private final Map<Long, MultiplexedStream> streams = new LinkedHashMap<>(4);
-  private final Set<MultiplexedStream> readyStreams = new LinkedHashSet<>(4);
+
+  /** In the order of their turns, each with its part of {@link #readyBytes}. */
+  private final Map<MultiplexedStream, Long> readyStreams = new LinkedHashMap<>(4);
+
   private final Queue<Long> closedStreamIds = new ArrayDeque<>(0);
   private HandshakeObserver handshakeObserver = HandshakeObserver.NONE;
+
+  /** The sender reads it for most packets, and a session between hosts can have 20,000 streams. */
+  private long readyBytes;
+
   private long nextStreamId;
   private int deferredFrameCount;
   private long lookaheadBytes;
@@ -186,11 +191,7 @@ public final class StreamMultiplexer implements SegmentSource {
 
   @Override
   public long countQueuedBytes() {
-    long byteCount = 0;
-    for (MultiplexedStream stream : readyStreams) {
-      byteCount += stream.getQueuedBytes();
-    }
-    return byteCount;
+    return readyBytes;
   }
 
   public void receiveSegment(Segment segment) throws ProtocolException {
@@ -206,6 +207,7 @@ public final class StreamMultiplexer implements SegmentSource {
     streams.values().forEach(stream -> stream.abort(reason));
     streams.clear();
     readyStreams.clear();
+    readyBytes = 0;
   }
 
   long getOutOfOrderBytes() {
@@ -266,9 +268,21 @@ public final class StreamMultiplexer implements SegmentSource {
   }
 
   void requestSend(MultiplexedStream stream) {
-    if (readyStreams.add(stream)) {
+    if (markReady(stream)) {
       onSegment.run();
     }
+  }
+
+  /** Returns false if {@code stream} was ready before. It then keeps its turn. */
+  private boolean markReady(MultiplexedStream stream) {
+    Long previousBytes = readyStreams.put(stream, stream.getQueuedBytes());
+    readyBytes += stream.getQueuedBytes() - (previousBytes == null ? 0 : previousBytes);
+    return previousBytes == null;
+  }
+
+  private void removeReady(MultiplexedStream stream) {
+    Long byteCount = readyStreams.remove(stream);
+    readyBytes -= byteCount == null ? 0 : byteCount;
   }
 
   private StreamFrame pollFrame(int maxBytes) {
@@ -277,21 +291,21 @@ public final class StreamMultiplexer implements SegmentSource {
       return StreamFrame.newBuilder().setStreamId(closedId).setClose(true).build();
     }
     MultiplexedStream stream = selectStream();
-    readyStreams.remove(stream);
+    removeReady(stream);
     StreamFrame frame = stream.pollFrame(maxBytes);
     if (frame.getClose()) {
       streams.remove(stream.getId());
     } else if (stream.hasFrame()) {
-      readyStreams.add(stream);
+      markReady(stream);
     }
     return frame;
   }
 
   /** Bulk streams get one frame in {@link #BULK_SHARE_DIVISOR} while another stream has data. */
   private MultiplexedStream selectStream() {
-    MultiplexedStream first = readyStreams.iterator().next();
+    MultiplexedStream first = readyStreams.keySet().iterator().next();
     if (first.isBulk() && ++deferredFrameCount % BULK_SHARE_DIVISOR != 0) {
-      for (MultiplexedStream stream : readyStreams) {
+      for (MultiplexedStream stream : readyStreams.keySet()) {
         if (!stream.isBulk()) {
           return stream;
         }
@@ -343,7 +357,7 @@ public final class StreamMultiplexer implements SegmentSource {
   private void abortStream(long streamId, String reason) {
     MultiplexedStream stream = streams.remove(streamId);
     if (stream != null) {
-      readyStreams.remove(stream);
+      removeReady(stream);
       stream.abort(reason);
     }
   }
