@@ -102,6 +102,8 @@ decision: the options that were tried, their numbers, and what failed.
 - [Congestion collapse, and the backoff of devices](congestion-collapse.md)
 - [Congestion in front of a host](handshake-throttle.md)
 - [Loading a head record](host-head-cache.md)
+- [A congested link between two hosts](host-stream-congestion.md)
+- [A region's events on one machine](region-local-runs.md)
 - [Failover between hosts](host-failover.md)
 - [One retry budget per device](retry-budget.md)
 - [Sessions that outlast an outage](kept-sessions.md)

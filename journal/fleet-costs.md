@@ -103,3 +103,52 @@ What stands in the way:
 
 Under [a list of 300](../prototypes/long-host-list), two short runs each, alternating: commit 1,289 and 1,396 µs against 1,228 and 1,222; reconnect 1,436 and 1,588 against 1,449 and 1,490; join 8,301 and 8,074
 against 7,918 and 8,298. That is 1-10% more, and 16 more packets per join. Three hosts with 2 million groups each were ready after 2.1 s, and had compared all groups 3.3 s later.
+
+## The final costs, and what is left
+
+`bin/bench-fleet costs` on an idle 32-core AMD EPYC machine, with 42a1f311 and a7750730 alternating three times. Steal was at most 0.03 cores, and the generator took 0.2 to 1.6. No write was lost. Times are sums over the nine hosts, in µs.
+
+| | Commit, 4,000/s | Reconnect, 2,500/s | Join and first write, 400/s | Idle connection, 30,000 |
+| --- | --- | --- | --- | --- |
+| 42a1f311 | 2,553; 2,446; 2,282 | 1,919; 1,717; 1,655 | 13,876; 12,978; 12,105 | 31.4; 30.4; 29.9 |
+| p50 / p99, ms | 4.5-5.1 / 14-23 | 4.4-4.5 / 22-30 | 7.5-7.9 / 32-37 | |
+| **a7750730** | 1,352; 1,292; 1,322 | 867; 890; 953 | 6,126; 6,422; 7,292 | 15.3; 14.1; 15.4 |
+| p50 / p99, ms | 9.2-9.5 / 18-19 | 3.4-3.6 / 10-11 | 6.3-6.9 / 18-29 | |
+| Goal | 500 | 400 | 2,000 | 10 |
+| The floor without packets | 140-490 | 150 | 500-1,200 | |
+
+**All four are missed:** each costs half of what it did, and not a fifth. A commit's median is twice that of 42a1f311. A commit also costs 0.2 ms more than in f55e8a07, because a nearly idle host [no longer delays its fsyncs](host-region-mix.md#the-fsync-interval)
+by 10 ms: the writer's thread went from 180 to 335 µs. All 12,000 groups fit the [cache of heads](host-head-cache.md), which flatters the reconnect by up to a tenth.
+
+The profile is of 7417581d, with three hosts at the same rates per host, on cores that other programs shared. That run cost 1,208, 1,261, 9,230 and 16.4 µs, so I give shares of async-profiler's samples, in percent. The last column has only 308 samples.
+
+| | Commit | Reconnect | Join | Idle | What would reduce it |
+| --- | --- | --- | --- | --- | --- |
+| Head and engine | 26 | 21 | 20 | 8 | Less parsing, checking and indexing on each of three owners |
+| Transport logic and AES-GCM | 12 | 25 | 15 | 24 | Fewer than 3.4, 6.1 and 67 packets between device and host |
+| Socket calls | 8 | 9 | 9 | 35 | The same |
+| RocksDB writes | 18 | 2 | 9 | 1 | Fewer than four keys per commit and owner: entry, index, branch and digest |
+| fsync | 6 | 0 | 4 | 0 | Larger batches, and so later confirmations |
+| RocksDB reads | 2 | 15 | 9 | 1 | A digest, a cursor and a log position that need no read |
+| Ed25519 and X25519 | 12 | 9 | 8 | 0 | Nothing, unless a check is dropped |
+| Sleeping and waking | 7 | 8 | 9 | 13 | A higher load per host |
+| Compiler and collector | 6 | 10 | 13 | 11 | A longer run |
+| Schedulers and the rest | 2 | 2 | 3 | 6 | |
+
+**What stands in the way** is that no part is large. The goals need 62%, 55% and 69% less, and the largest row is a quarter. For a commit, the curve operations, the writes, the fsync and the socket calls alone are 44%, or 0.58 ms, which is above its goal with no logic at all.
+With the reads and the transport, those are 0.54 ms of a reconnect and 3.5 ms of a join. Meeting the goals needs another storage layout and fewer packets together.
+
+An idle connection is one heartbeat per 2 s, at 30 µs on these nearly idle hosts and at 18 µs beside 100,000 others. Half as many heartbeats would meet the goal, and delay each failover by 2 s. After the loss of a zone, commits already need most of their 10 s,
+and on separate machines 47,000 idle connections took only 0.6 of a host's 8 cores, with the tunnel. So the interval stays.
+
+**Memory per connection.** With 15,000 connections in 5,500 groups, a host's live heap was 92 MiB larger than with 42. That is about 6.5 KB each, with their groups, against the goal of 8. It is one run of 7417581d on a crowded machine, in which a quarter of the planned connections were missing.
+
+**One host beside 100,000 connections was not run again,** since it needs a whole machine; neither were the 2 million groups and the list of 300. I ran 7417581d at half of that size on a busy machine: 4 cores and 50,000 connections, and two cores shared by both other owners.
+An idle connection took 12.5 µs a second. 3,750 reconnects a second took 2.6 cores, with a p99 of 107 ms, and 500 joins 2.3 cores, with 61 ms. At 750 joins all three hosts were saturated, and the later phases did not recover within their 6 s.
+That is half of a load that the full-size runs carried, so it is no better than those. I cannot tell a regression from the shared cores.
+
+**A restart** of all hosts, at half of the peak's load on two cores each, converged in 26 s at the p99, while one of them was also being refilled. The compilers were 29% of the samples in the first 20 s, and no other part stood out.
+Other thresholds for the compilers are not tried.
+
+**A refill** on two cores, under that load, spent 25% of the samples in validation, 17% in signatures and 23% in the compilers. It ran at 8 MB/s, with that restart in between. On separate machines with 8 cores it ran at 123 MB/s, against the goal of 50.
+Neither run had compacted groups, which still need [a session each](host-reconciliation.md#a-refill), at about 60% of the rate.

@@ -30,3 +30,8 @@ In virtual time, 800 connected devices of commit 7a485dab lose their one-core ho
 
 **It removes the host's wasted work, and does not end that collapse.** Nine tenths of the bytes go towards the host, and those devices miss a refusal that arrives after they have replaced their socket.
 Behind the short queue the throttle even delays the first devices: 284 instead of 547 after 8 s. So it needs devices that back off, and that hear late refusals.
+
+## A host that returns
+
+On separate machines, a returning host refused 5,000 to 13,000 dials a second for 25 s, from devices that had another host. It admitted 800 a second, and told all others to retry after 5 s. Those retries are now scheduled at the rate of admission, 5 to 30 s away.
+In the test's model, 2,000 devices on one core then need fewer than one refusal each, and are back within 25 s; before, 600 were.
