@@ -5,9 +5,9 @@ Heals are at 900 ms, with 3% of loss over UDP and none otherwise. A range covers
 
 | Case | Goal | Measured | What stands in the way |
 | --- | --- | --- | --- |
-| 40 devices, isolated for 20 s | 8 s | Virtual, five seeds: 7.0, 7.5, 7.9, **8.1, 8.4** | 4.1 s until the first commits, three more hops, and a retransmission for the last tenth; see [the rings](neighbor-rings.md#second-pass). |
+| 40 devices, isolated for 20 s | 8 s | Virtual, five seeds: 7.0, 7.5, 7.9, **8.1, 8.4**. Real (a5d58fae), two heals each: 7.3, **8.02**; halves 5.6-5.7 | 4.1 s until the first commits, three more hops, and a retransmission for the last tenth; see [the rings](neighbor-rings.md#second-pass). |
 | The same for 300 s | 14.2 s | Virtual, two seeds: **16.3-16.8** | The busiest device sends 7.2-7.9 MB, which take 12 s; the median is 3.3 MB. [Moving its requests gained nothing](neighbor-rings.md#third-pass). |
-| The same for 20 s over TCP | 10 s | Virtual, two seeds: 9.9-10.0 | |
+| The same for 20 s over TCP | 10 s | Virtual, two seeds: 9.9-10.0. Real (a5d58fae), two heals each: 8.5-9.4; halves 6.4-7.2 | |
 | The same over `wss` | 10 s | Real, 12 cores, two heals each: halves 6.9-7.5; isolated **10.3-11.1** | In [a traced heal](transport-tcp-heals.md#without-hosts) of 9.9 s, the relays are reached after 2.5-3.5 s, the first commits arrive after 3.5-5.5 s, and the rest is three hops in slow start. The slower heal used 7 cores, so CPU does not explain it. |
 | 300 devices, isolated for 20 s | 10 s | Virtual, one seed: 9.4 | |
 | The same with 270 offline | 10 s | Virtual, one seed: 6.0. Real, 12 cores, 260 offline: 8.4; halves 5.3 | |
