@@ -15,9 +15,10 @@ decision: the options that were tried, their numbers, and what failed.
 - [Fetching objects](object-transfer.md)
 - [The one-flight join, and hedging without a delay estimate](one-flight-join.md)
 - [A join on a phone's budget](phone-budget.md)
-- [An atomic snapshot merge: compare in slices, merge the difference in one commit](snapshot-atomicity.md)
+- [An atomic snapshot merge: compare in slices, and merge a large difference into a copy](snapshot-atomicity.md)
 - [Conflicts in a snapshot merge](snapshot-conflicts.md)
 - [Snapshot encoding: typed columns and a shared vocabulary](snapshot-encoding.md)
+- [The goals of snapshots, and what stands in the way](snapshot-goals.md)
 - [Snapshot installation: chunk by chunk, with stored progress](snapshot-installation.md)
 - [Comparing digests, deleting old snapshots, and resuming](snapshot-lifecycle.md)
 - [Reusable snapshot chunks: cut by the time of insertion](snapshot-partitions.md)

@@ -56,6 +56,6 @@ The joiner's profile is flat. What stands in the way is the 64-byte signature of
 
 ## What remains
 
-A removal that is followed by a write still seals a key to every member, 80 packed bytes each, and each later joiner downloads those shares. By calculation, 1,000 members who
+A removal that is followed by a write still seals a key to every member, 80 packed bytes each, and each later joiner downloads those shares. From a group of two, 1,000 such members [cost 1.4 MB](snapshot-goals.md#members-that-leave-one-at-a-time). By calculation, 1,000 members who
 left one at a time from a group of 30 cost 3.5 MB. Shares would have to lie outside of the signed payload, which needs an entry kind that commit 42a1f311 treats as a commit.
 The manifest's frontier, 72 bytes per former writer, is not packed.
