@@ -38,6 +38,14 @@ final class RocksDbFileEraser implements AutoCloseable {
   /** Before the first rewrite of this process, this rate gives the duration of the previous one. */
   private static final long ESTIMATED_BYTES_PER_MILLI = 100_000;
 
+  /**
+   * A rewrite that takes longer than this time and its bytes at this rate was stalled, and has used
+   * the disk no more for that.
+   */
+  private static final long MAX_FIXED_REWRITE_MILLIS = 200;
+
+  private static final long MIN_BYTES_PER_MILLI = 5_000;
+
   /** A rewrite waits for the next batch of the same erasure, but not for an endless series. */
   private static final long QUIET_MILLIS = 1_000;
 
@@ -60,6 +68,9 @@ final class RocksDbFileEraser implements AutoCloseable {
               CompactRangeOptions.BottommostLevelCompaction.kForceOptimized)
           .setExclusiveManualCompaction(false);
 
+  /** The size of the files after the latest rewrite. Confined to the rewriting thread. */
+  private long fileBytes;
+
   // Guarded by this.
   private @Nullable Thread thread;
   private boolean closed;
@@ -81,10 +92,9 @@ final class RocksDbFileEraser implements AutoCloseable {
     this.disk = disk;
     pendingFile = directory.resolve(PENDING_FILE);
     blobs = new RocksDbBlobCollector(database, directory, disk);
-    long byteCount =
-        database.getLongProperty("rocksdb.total-sst-files-size")
-            + database.getLongProperty("rocksdb.total-blob-file-size");
-    nextRewriteMillis = getNowMillis() + computePauseMillis(byteCount / ESTIMATED_BYTES_PER_MILLI);
+    fileBytes = countFileBytes();
+    nextRewriteMillis =
+        getNowMillis() + computePauseMillis(fileBytes / ESTIMATED_BYTES_PER_MILLI, fileBytes);
     if (Files.exists(pendingFile)) {
       // Restarts must not postpone it for good.
       nextRewriteMillis = Math.min(nextRewriteMillis, getNowMillis() + MAX_PAUSE_MILLIS / 24);
@@ -191,7 +201,8 @@ final class RocksDbFileEraser implements AutoCloseable {
         nextRewriteMillis =
             getNowMillis()
                 + Math.max(
-                    complete ? 0 : RETRY_MILLIS, computePauseMillis(getNowMillis() - startMillis));
+                    complete ? 0 : RETRY_MILLIS,
+                    computePauseMillis(getNowMillis() - startMillis, fileBytes));
         pendingWallMillis =
             complete ? pendingWallMillis : Math.min(pendingWallMillis, coveredWallMillis);
         coveredWallMillis = Long.MAX_VALUE;
@@ -232,8 +243,11 @@ final class RocksDbFileEraser implements AutoCloseable {
   private boolean tryRewriteFiles() {
     try {
       // A compaction first flushes the memtables, which deletes their log.
-      return blobs.collectGarbage(
-          () -> database.compactRange(database.getDefaultColumnFamily(), null, null, options));
+      boolean complete =
+          blobs.collectGarbage(
+              () -> database.compactRange(database.getDefaultColumnFamily(), null, null, options));
+      fileBytes = countFileBytes();
+      return complete;
     } catch (RocksDBException e) {
       if (!options.canceled()) {
         LOG.warn("Cannot rewrite the files after an erasure: cause={}", e.getMessage());
@@ -242,8 +256,14 @@ final class RocksDbFileEraser implements AutoCloseable {
     }
   }
 
-  private static long computePauseMillis(long durationMillis) {
-    return Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * durationMillis);
+  private long countFileBytes() throws RocksDBException {
+    return database.getLongProperty("rocksdb.total-sst-files-size")
+        + database.getLongProperty("rocksdb.total-blob-file-size");
+  }
+
+  static long computePauseMillis(long durationMillis, long byteCount) {
+    long maxDurationMillis = MAX_FIXED_REWRITE_MILLIS + byteCount / MIN_BYTES_PER_MILLI;
+    return Math.min(MAX_PAUSE_MILLIS, PAUSE_FACTOR * Math.min(durationMillis, maxDurationMillis));
   }
 
   private static long getNowMillis() {
