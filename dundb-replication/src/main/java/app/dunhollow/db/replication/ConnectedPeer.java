@@ -9,6 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param memberId null unless the stored control records name the machine as a member's device
  * @param host whether those records name it as a present or former host
  * @param active whether the stream carries entries, instead of standing by
+ * @param sessionStartMillis the monotonic time at which its latest session began, or 0 without one
  */
 public record ConnectedPeer(
-    MachineId id, @Nullable String memberId, boolean host, boolean active) {}
+    MachineId id,
+    @Nullable String memberId,
+    boolean host,
+    boolean active,
+    long sessionStartMillis) {}

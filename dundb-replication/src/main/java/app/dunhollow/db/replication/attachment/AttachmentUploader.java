@@ -235,14 +235,14 @@ final class AttachmentUploader implements AttachmentSender.Observer {
               target,
               outcomes,
               new ReplicaError(HostQuota.EXCEEDED_CODE, receipt.getDetail()));
-      case ABSENT ->
+      case ABSENT, ARRIVING ->
           recordRefusal(
               offered,
               target,
               outcomes,
               new ReplicaError(
                   ErrorCode.ATTACHMENT_UNAVAILABLE.name(),
-                  "A row refers to an attachment that neither this device nor its peer has: attachmentId="
+                  "A row refers to an attachment that this device lacks, and that its peers have not replicated: attachmentId="
                       + id));
       default -> recordFailure(target, receipt);
     }

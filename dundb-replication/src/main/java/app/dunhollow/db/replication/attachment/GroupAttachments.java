@@ -434,7 +434,7 @@ public final class GroupAttachments {
       uploader.retryNow();
     }
     for (MachineId peer : present.connected()) {
-      if (previous == null || !previous.connected().contains(peer)) {
+      if (present.hasNewSession(peer, previous)) {
         verifier.handleConnection(peer);
       }
     }
@@ -484,7 +484,10 @@ public final class GroupAttachments {
     @Override
     public void confirmOffer(
         Permission permission, AttachmentId id, Outcome local, Consumer<Outcome> callback) {
-      callback.accept(canHold() ? local : Outcome.UNCONFIRMED);
+      // A sender that has only copied the reference must not rely on the only copy.
+      boolean onlyCopy =
+          local == Outcome.STORED && !requireNonNull(view).hasCopyOnDevice(index.getEntry(id));
+      callback.accept(!canHold() ? Outcome.UNCONFIRMED : onlyCopy ? Outcome.ARRIVING : local);
     }
 
     private boolean canHold() {

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param forkClaim if another disk has written with this device's key, a claim above all its
  *     commits
  * @param connected the peers that have a session, those that carry entries first
+ * @param sessionStartTimes when the latest session of each of those began
  */
 public record GroupView(
     PeerNetwork network,
@@ -56,6 +57,7 @@ public record GroupView(
     Set<MachineId> uploaders,
     Set<MachineId> restoredWriters,
     List<MachineId> connected,
+    Map<MachineId, Long> sessionStartTimes,
     SweepRule sweepRule,
     long sweptAtMillis,
     @Nullable AttachmentClaim forkClaim) {
@@ -108,6 +110,8 @@ public record GroupView(
         uploaders,
         writers.stream().filter(new KeyLinks(membership)::hasSuccessor).collect(Collectors.toSet()),
         connected,
+        peers.stream()
+            .collect(Collectors.toMap(ConnectedPeer::id, ConnectedPeer::sessionStartMillis)),
         new SweepRule(checkpoints.getAttachmentSweep()),
         checkpoints.getErasedAtMillis(),
         state.getRollbacks().mayHaveClone()
@@ -129,8 +133,21 @@ public record GroupView(
     return isMember && hasBeenWriter;
   }
 
+  /** The session of a restarted peer can begin before its previous one has ended. */
+  boolean hasNewSession(MachineId peer, @Nullable GroupView previous) {
+    Long previousMillis = previous == null ? null : previous.sessionStartTimes.get(peer);
+    return previousMillis == null || sessionStartTimes.getOrDefault(peer, 0L) > previousMillis;
+  }
+
   boolean hasHosts() {
     return !hosts.isEmpty();
+  }
+
+  /** Returns whether a present device is known to store {@code entry}, whatever its role. */
+  boolean hasCopyOnDevice(AttachmentEntry entry) {
+    List<Long> holders = entry.listNumbers(AttachmentEntry.HOLDER);
+    return devices.keySet().stream()
+        .anyMatch(device -> holders.contains(AttachmentEntry.getFingerprint(device)));
   }
 
   boolean isHost(MachineId peer) {

@@ -200,7 +200,7 @@ final class HolderVerifier {
         return;
       }
       switch (outcome) {
-        case STORED, ERASED ->
+        case STORED, ARRIVING, ERASED ->
             index.getDirectory().setModifiedMillis(id + "." + marker, startMillis);
         case ABSENT, QUOTA_EXCEEDED -> {
           if (isHost) {

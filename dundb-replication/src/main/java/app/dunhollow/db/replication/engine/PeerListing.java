@@ -23,6 +23,7 @@ final class PeerListing {
       ReplicaState state, ChannelTable channels, SyncSessionTable sessions) {
     boolean joining = state.getGate().getPhase() == GateRecord.Phase.JOINING;
     Map<MachineId, Boolean> activeByPeer = new TreeMap<>();
+    Map<MachineId, Long> startTimes = new TreeMap<>();
     for (Channel channel : channels.getOpen()) {
       if (joining && channel.isConnected()) {
         activeByPeer.put(channel.getPeer(), false);
@@ -31,19 +32,23 @@ final class PeerListing {
     for (SyncSession session : sessions) {
       if (joining || session.isTrusted()) {
         activeByPeer.merge(session.getPeer(), session.isActive(), Boolean::logicalOr);
+        startTimes.merge(session.getPeer(), session.getStartMillis(), Math::max);
       }
     }
     List<ConnectedPeer> peers = new ArrayList<>();
-    activeByPeer.forEach((peer, active) -> peers.add(describePeer(state, peer, active)));
+    activeByPeer.forEach(
+        (peer, active) ->
+            peers.add(describePeer(state, peer, active, startTimes.getOrDefault(peer, 0L))));
     return peers;
   }
 
-  private static ConnectedPeer describePeer(ReplicaState state, MachineId peer, boolean active) {
+  private static ConnectedPeer describePeer(
+      ReplicaState state, MachineId peer, boolean active, long startMillis) {
     if (!state.hasFounding()) {
-      return new ConnectedPeer(peer, null, false, active);
+      return new ConnectedPeer(peer, null, false, active, startMillis);
     }
     Membership membership = state.getMembership();
     return new ConnectedPeer(
-        peer, membership.getMemberId(peer), membership.hasBeenHost(peer), active);
+        peer, membership.getMemberId(peer), membership.hasBeenHost(peer), active, startMillis);
   }
 }
