@@ -43,7 +43,10 @@ final class AttachmentCheck {
   private final @Nullable MemoryBucket bucket;
   private final List<SimulatedDevice> devices = new ArrayList<>();
   private final Set<SimulatedMachine> backedUp = new LinkedHashSet<>();
-  private final Set<SimulatedDevice> restored = new LinkedHashSet<>();
+
+  /** The restored devices, and those whose join the founder lacked at a removal. */
+  private final Set<SimulatedDevice> mayBeUnconfirmed = new LinkedHashSet<>();
+
   private boolean hasPurged;
 
   /** Without hosts: a lost device that is still a member. */
@@ -214,7 +217,7 @@ final class AttachmentCheck {
     degraded |= fleet == null;
     workload.abandonWrites(device);
     if (backedUp.contains(device)) {
-      restored.add(device);
+      mayBeUnconfirmed.add(device);
       device.restoreBackup();
       world.attachments.restoreBackup(device);
       world.recordDiskLoss(device, RareState.DEVICE_RESTORED);
@@ -225,6 +228,9 @@ final class AttachmentCheck {
     DeviceReplica founder = getFounder();
     if (founder.canAdminister() && founder.getMembership().getMemberId(device.getId()) != null) {
       world.trace.countState(RareState.ATTACHMENT_HOLDER_REMOVED);
+      devices.stream()
+          .filter(other -> founder.getMembership().getMemberId(other.getId()) == null)
+          .forEach(mayBeUnconfirmed::add);
       new MembershipWorkload(probe.group).removeOtherMember(founder, getReplica(device));
       advanceTime(choices.drawLogUniform(10_000));
     } else if (fleet == null) {
@@ -394,7 +400,7 @@ final class AttachmentCheck {
   }
 
   private void purgeAndWait() {
-    confirmRestoredDevices();
+    confirmLateJoiners();
     hasPurged = true;
     long startMillis = world.scheduler.getWallMillis();
     CompactionWorkload.purge(getFounder());
@@ -409,12 +415,13 @@ final class AttachmentCheck {
     advanceTime(ProbeGroup.TIMEOUT_MILLIS);
   }
 
-  /** A restored device can have joined again while a removal revoked its invitation. */
-  private void confirmRestoredDevices() {
+  /** A device can have joined, or joined again, while a removal revoked its invitation. */
+  private void confirmLateJoiners() {
     for (SimulatedDevice device : devices) {
       Invariant.RESTORE_KEEPS_MEMBER.check(
-          restored.contains(device) || !getFounder().getMembership().isUnconfirmed(device.getId()),
-          () -> device + " is unconfirmed, although it was never restored");
+          mayBeUnconfirmed.contains(device)
+              || !getFounder().getMembership().isUnconfirmed(device.getId()),
+          () -> device + " is unconfirmed, although no removal has preceded its join");
     }
     if (new MembershipWorkload(probe.group).confirmDevices()) {
       advanceTime(ProbeGroup.TIMEOUT_MILLIS);
