@@ -174,7 +174,6 @@ class PurgeTest {
     String key = generateValue();
     group.execute(INSERT, key, "");
     group.execute("DELETE FROM notes");
-    waitUntil(() -> Objects.equals(group.getStatus().featureLevel(), 2));
 
     group.setRetention(Duration.ofSeconds(1));
 
@@ -255,7 +254,6 @@ class PurgeTest {
     Group group = foundGroup();
     String value = generateValue();
     group.execute(INSERT, "row", value);
-    waitUntil(() -> Objects.equals(group.getStatus().featureLevel(), 2));
     group.migrate("delete-all", "DELETE FROM notes");
     purgeAndWait(group);
 
@@ -290,7 +288,7 @@ class PurgeTest {
     assertThat(findFiles(readFiles(), value)).isEmpty();
   }
 
-  private Group foundGroup() {
+  private Group foundGroup() throws InterruptedException {
     Group group =
         openDevice("device-0")
             .createGroup(
@@ -299,6 +297,8 @@ class PurgeTest {
                     "CREATE TABLE notes (id TEXT PRIMARY KEY NOT NULL, body TEXT)",
                     "CREATE TABLE drafts (id TEXT PRIMARY KEY NOT NULL, body TEXT)"));
     groupId = GroupId.parse(group.getId());
+    // The level rises only while the hosts run.
+    waitUntil(() -> Objects.equals(group.getStatus().featureLevel(), 2));
     return group;
   }
 
