@@ -157,6 +157,9 @@ A purge during a fourth outage was not reported until 5.9 s after it, when all 3
 A later review and fault test found that attachments were lost [in a move to another fleet](bugs/attachment-lost-in-a-fleet-move.md), and without hosts [with a holder's disk](bugs/attachment-holder-lost-its-disk.md)
 or [its role](bugs/former-writer-erases-last-attachment.md). Each time, a device had forgotten an obligation together with a file or a role.
 
+Three batches of 308, 412 and 274 seeds with `ATTACHMENTS` ran on successive versions of those fixes. Three failed the new check for two copies, which did not yet allow a silently lost holder its 30 days; three had a late heal
+(61000399, 62001396, 64000673), and one a host's head record (64000435). A further batch, which was stopped, found [a lost attachment](bugs/copied-reference-relies-on-only-copy.md) and a missed verification; the batch of 274 followed their fixes.
+
 ## Known costs
 
 - An audit lists each group's directory, so it does not suit a host with millions of groups that have attachments. One digest per placement bucket, as for the logs, would.
