@@ -131,6 +131,8 @@ decision: the options that were tried, their numbers, and what failed.
 - [Runs of the fault test](fault-test-runs.md)
 - [Review of the weakened checks](weakened-checks.md)
 - [Baseline](baseline.md)
+- [The final measurements](final-measurements.md)
+- [Earlier measurements](earlier-measurements.md)
 - [The time of `.ci/run`](build-time.md)
 - [Figures of 0.1.0 on the byte-level link](byte-level-figures.md)
 - [Design review](design-review.md)

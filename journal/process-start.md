@@ -23,7 +23,7 @@ The table has the app with default options: seconds from the start of the proces
 | 20,000, one | 42a1f311 | 0.64 | 1.43 | 1.91 | 4.47 | 4.62 | 4.5 |
 | | Now | | 0.44 | 0.60 | 3.53 | 3.60 | 3.6 |
 
-[The manual](../docs/performance.md#a-new-process) has all six joins' medians and ranges. On one core the CPU time equals the wall time, so the process never waits for the link,
+[The manual](earlier-measurements.md#a-new-process) has all six joins' medians and ranges. On one core the CPU time equals the wall time, so the process never waits for the link,
 and the slowest joins were those that used more CPU. One profile each, with the JVM limited to one processor:
 
 | Share of the CPU samples | 42a1f311, 500 rows | Now, 500 rows | Now, 20,000 rows |
@@ -134,7 +134,7 @@ The app's CPU time on one core with 20,000 rows, from three joins before 778ceda
 
 ## On a faster machine
 
-[docs/performance.md](../docs/performance.md#a-new-process) now has commit 10fc6128 on a machine where 42a1f311 takes a half to three quarters of the times below. The network's share is larger there, so the ratios for four cores are worse
+[docs/performance.md](earlier-measurements.md#a-new-process) now has commit 10fc6128 on a machine where 42a1f311 takes a half to three quarters of the times below. The network's share is larger there, so the ratios for four cores are worse
 although every time is shorter. Its former table had six joins per cell, of about commit bba0403a:
 
 | Program, rows | Floor | Cores | 42a1f311 | Then | Ratio | Target |

@@ -83,6 +83,23 @@ steering heavy sources to a socket of their own with `SO_ATTACH_REUSEPORT_CBPF`.
 
 With 16 generator threads, and so 1,600 heavy users, on a machine that lost 0.3-1 core to steal, neither the old version nor the one before the last change forwarded more than 468,000, and both lost up to 92% above 860,000. I did not repeat that with the last change.
 
+## Reads before sends
+
+Three runs on four cores without steal missed the goal widely: the relay forwarded 400,000-480,000 packets a second, and light users lost 20-65% of theirs, as many as everyone else. The kernel's counters
+had 10 million datagrams per run dropped by sockets, which was the whole loss. So the fair queue had discarded nothing, and steal had been a wrong guess.
+
+The queue sends only 8 packets after a full read, and relies on another read before its next turn. But its turns were background tasks, which the event loop repeats for as long as the read took. Where a read of 64 took longer
+than 8 sends, a second turn sent 64. `EventLoop.executeAfterRead` now runs one turn per read. The queue's own tests had missed it, because they supply the executor.
+
+| Version, runs | Peak, thousands a second | Light users' loss at 700-850 offered | At 1,000-1,100 | At 1,210-1,230 | Dropped by sockets per run |
+| --- | --- | --- | --- | --- | --- |
+| Before, three | 413, 479, 422 | 42-61% | 53-66% | 64-66% | 10 million |
+| After, five | 610, 641, 621, 540, 642 | At most 0.08% | 0.44, 0.16, 3.75, 0.75, 0.43% | 2.4, 2.5% | 3,000-44,000 in three runs |
+| After, on a busier physical machine | 481 | None at 679 | 18% at 957, and 70% at 1,093 | | |
+
+The versions ran on different machines of one kind, and the earlier one's cores were about 15% slower, so the peaks do not compare. At twice the peak, three runs give 0.75%, 2.5% and 18%, so **the goal of 1% is met up to 1.5 times the capacity, and missed at twice**.
+Beyond 900,000 the forwarded rate falls by about half a packet for each further one offered, while all four cores stay busy: reading a packet to discard it takes the time of the sends. The kernel would have to discard, as described above.
+
 ## Authorization
 
 | Option | Why not |
