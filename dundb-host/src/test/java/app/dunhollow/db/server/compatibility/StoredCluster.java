@@ -7,12 +7,14 @@ import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.ResourceStack;
+import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.server.fleet.FleetDirectory;
 import app.dunhollow.db.server.fleet.FleetFiles;
 import app.dunhollow.db.server.host.Host;
 import app.dunhollow.db.server.host.HostOptions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -66,6 +68,15 @@ final class StoredCluster implements AutoCloseable {
 
   FleetDirectory getFleet() {
     return new FleetDirectory(root.resolve("fleet"));
+  }
+
+  void createFleet() throws IOException {
+    getFleet()
+        .createFleet(
+            List.of(Address.parse("host.invalid:7401")),
+            List.of(),
+            FleetCredential.DEFAULT_QUOTA_BYTES,
+            new SecureRandom());
   }
 
   /** Returns the file with the text of an open invitation. */

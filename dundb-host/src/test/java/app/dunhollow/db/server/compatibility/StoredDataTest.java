@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import app.dunhollow.db.Commit;
 import app.dunhollow.db.Conflict;
+import app.dunhollow.db.Device;
 import app.dunhollow.db.Group;
 import app.dunhollow.db.GroupState;
 import app.dunhollow.db.InvitationInfo;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,11 +46,25 @@ class StoredDataTest {
   @TempDir private Path root;
   private StoredCluster cluster;
   private boolean hasMigratedRows;
+  private boolean hasPadding;
 
   static List<Path> listArchives() throws IOException {
     try (Stream<Path> archives = Files.list(StoredCluster.ARCHIVE_DIRECTORY)) {
       return archives.sorted().toList();
     }
+  }
+
+  static List<Path> listArchivesWithAccount() throws IOException {
+    List<Path> archives = new ArrayList<>();
+    for (Path archive : listArchives()) {
+      try (ZipFile zip = new ZipFile(archive.toFile())) {
+        if (zip.getEntry(StoredAccount.DIRECTORY_NAME + "/" + StoredAccount.KEY_FILE_NAME)
+            != null) {
+          archives.add(archive);
+        }
+      }
+    }
+    return archives;
   }
 
   @AfterEach
@@ -169,6 +185,30 @@ class StoredDataTest {
     assertStoredRows(member);
   }
 
+  @ParameterizedTest
+  @MethodSource("listArchivesWithAccount")
+  void deviceKeepsItsCheckpointAndAttachmentOffline(Path archive) throws IOException {
+    extractAccount(archive);
+
+    Group group = cluster.openGroup("phone");
+
+    StoredAccount.assertData(group);
+    assertThat(group.getStorage().erasedBefore()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchivesWithAccount")
+  void hostAloneRestoresTheAccount(Path archive) throws Exception {
+    String accountKey = extractAccount(archive);
+    cluster.startHost("host");
+
+    Device device = cluster.openDevice("new-phone");
+    device.getAccount().restore(accountKey);
+
+    waitUntil(() -> !device.getGroups().isEmpty());
+    StoredAccount.assertData(waitUntilWritable(device.getGroups().get(0)));
+  }
+
   private Group joinThroughEmptyHost(String sourceDeviceName) throws IOException {
     cluster.startHost("empty-host");
     Group source = cluster.openGroup(sourceDeviceName);
@@ -193,6 +233,12 @@ class StoredDataTest {
       expectedTables.addAll(MigratedRows.TABLE_NAMES);
       MigratedRows.assertRows(group);
     }
+    if (hasPadding) {
+      expectedTables.add("padding");
+      assertThat(queryColumn(group, "SELECT length(value) FROM padding"))
+          .hasSize(StoredRows.PADDING_ROW_COUNT)
+          .containsOnly(10_000L);
+    }
     assertThat(group.getTableNames()).containsExactlyInAnyOrderElementsOf(expectedTables);
     assertThat(queryColumn(group, "SELECT title FROM lists")).containsExactly("Kept");
     assertThat(
@@ -208,6 +254,19 @@ class StoredDataTest {
   private void extractArchive(Path archive) throws IOException {
     cluster = new StoredCluster(root);
     hasMigratedRows = !archive.endsWith("0.1.0.zip");
+    hasPadding = listArchivesWithAccount().contains(archive);
+    extractFiles(archive);
+  }
+
+  /** Returns the account's key. */
+  private String extractAccount(Path archive) throws IOException {
+    Path accountRoot = root.resolve(StoredAccount.DIRECTORY_NAME);
+    cluster = new StoredCluster(accountRoot);
+    extractFiles(archive);
+    return Files.readString(accountRoot.resolve(StoredAccount.KEY_FILE_NAME));
+  }
+
+  private void extractFiles(Path archive) throws IOException {
     try (ZipInputStream input = new ZipInputStream(Files.newInputStream(archive))) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         Path file = root.resolve(entry.getName());

@@ -13,11 +13,9 @@ import app.dunhollow.db.InvitationOptions;
 import app.dunhollow.db.core.crypto.Identity;
 import app.dunhollow.db.core.id.GroupId;
 import app.dunhollow.db.core.id.MachineId;
-import app.dunhollow.db.core.net.Address;
 import app.dunhollow.db.core.runtime.Environment;
 import app.dunhollow.db.core.runtime.VirtualScheduler;
 import app.dunhollow.db.internal.files.GroupFiles;
-import app.dunhollow.db.replication.fleet.FleetCredential;
 import app.dunhollow.db.replication.snapshot.SnapshotStore;
 import app.dunhollow.db.replication.store.RecordStore;
 import app.dunhollow.db.tables.GroupDatabase;
@@ -41,8 +39,8 @@ class StoredDataWriter {
   private static final InvitationOptions LONG_LIVED =
       InvitationOptions.DEFAULT.withExpiresIn(Duration.ofDays(36_500));
 
-  /** Past the header of the snapshot, and within its rows. */
-  private static final long PARTIAL_JOIN_BYTES = 16_000;
+  /** Past the first chunk of the snapshot, and before its last one. */
+  private static final long PARTIAL_JOIN_BYTES = 90_000;
 
   /** Longer than the delays after which a machine builds a snapshot and saves its sync progress. */
   private static final long QUIESCENCE_MILLIS = 5_000;
@@ -61,7 +59,10 @@ class StoredDataWriter {
     assertThat(archive).doesNotExist();
 
     GroupId groupId;
-    try (StoredCluster newCluster = new StoredCluster(root)) {
+    Path accountRoot = Files.createDirectory(root.resolve(StoredAccount.DIRECTORY_NAME));
+    try (StoredCluster newCluster = new StoredCluster(root);
+        StoredCluster accountCluster = new StoredCluster(accountRoot)) {
+      StoredAccount.writeData(accountCluster, accountRoot);
       cluster = newCluster;
       Group founder = foundGroup();
       waitUntilReplicated(founder);
@@ -101,13 +102,7 @@ class StoredDataWriter {
   }
 
   private Group foundGroup() throws IOException {
-    cluster
-        .getFleet()
-        .createFleet(
-            List.of(Address.parse("host.invalid:7401")),
-            List.of(),
-            FleetCredential.DEFAULT_QUOTA_BYTES,
-            new SecureRandom());
+    cluster.createFleet();
     cluster.startHost("host");
 
     Group founder = cluster.openDevice("founder").createGroup("Home", StoredRows.SCHEMA);
@@ -117,6 +112,10 @@ class StoredDataWriter {
     founder.execute("INSERT INTO drafts VALUES ('dropped')");
     founder.execute("DROP TABLE drafts");
     MigratedRows.createTables(founder);
+    founder.execute("CREATE TABLE padding (number INTEGER PRIMARY KEY, value BLOB)");
+    for (int number = 0; number < StoredRows.PADDING_ROW_COUNT; number++) {
+      founder.execute("INSERT INTO padding VALUES (?, randomblob(10000))", number);
+    }
     List<Object> samples = StoredRows.generateSamples();
     founder.runTransaction(
         transaction -> {

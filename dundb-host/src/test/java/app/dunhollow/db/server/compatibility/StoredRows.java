@@ -26,6 +26,9 @@ final class StoredRows {
       List.of(
           SqlStatement.of("INSERT INTO chores (id, title) VALUES ('d', 'Unsent') RETURNING id"));
 
+  /** Rows of 10,000 bytes, which give a snapshot of version 5 several chunks. */
+  static final int PADDING_ROW_COUNT = 12;
+
   private static final int SAMPLE_ROUND_COUNT = 20;
   private static final int BLOB_BYTES = 1_000;
 
