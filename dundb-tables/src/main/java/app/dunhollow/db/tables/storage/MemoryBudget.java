@@ -4,6 +4,8 @@ import app.dunhollow.db.error.BusyException;
 import app.dunhollow.db.tables.Limits;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A call waits while others hold too much. Thread-safe.
  *
  * <p>A reservation grows row by row, so two that each held half of the memory would deadlock.
- * Therefore one at a time may exceed the capacity, up to the limit on a single call.
+ * Therefore one at a time may exceed the capacity, up to the limit on a single call. Waiters get
+ * that right in the order of arrival, and a waiter's timeout restarts when an earlier one gets its
+ * memory. So a queue that advances refuses no call, and later calls cannot prolong a wait.
  */
 public final class MemoryBudget {
   private static final long DEFAULT_CAPACITY_BYTES = Runtime.getRuntime().maxMemory() / 8;
@@ -42,6 +46,7 @@ public final class MemoryBudget {
   private final long capacityBytes;
   private final Duration timeout;
   private final Semaphore copyPermits;
+  private final List<Reservation> waiters = new ArrayList<>();
   private long reservedBytes;
   private @Nullable Reservation unlimitedReservation;
 
@@ -71,7 +76,7 @@ public final class MemoryBudget {
     if (tryShare(reservation, byteCount)) {
       return true;
     }
-    if (unlimitedReservation != null) {
+    if (unlimitedReservation != null || (!waiters.isEmpty() && waiters.get(0) != reservation)) {
       return false;
     }
     unlimitedReservation = reservation;
@@ -80,10 +85,11 @@ public final class MemoryBudget {
   }
 
   private synchronized void awaitGrowth(Reservation reservation, long byteCount) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    restartTimeout(reservation);
+    waiters.add(reservation);
     try {
       while (!tryGrow(reservation, byteCount)) {
-        long remainingNanos = deadlineNanos - System.nanoTime();
+        long remainingNanos = reservation.deadlineNanos - System.nanoTime();
         if (remainingNanos <= 0) {
           throw new BusyException(
               "Other large "
@@ -96,10 +102,18 @@ public final class MemoryBudget {
         }
         TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
       }
+      waiters.subList(waiters.indexOf(reservation), waiters.size()).forEach(this::restartTimeout);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new BusyException("The thread was interrupted while it waited for memory");
+    } finally {
+      waiters.remove(reservation);
+      notifyAll();
     }
+  }
+
+  private void restartTimeout(Reservation reservation) {
+    reservation.deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
   private synchronized void releaseBytes(Reservation reservation) {
@@ -129,6 +143,7 @@ public final class MemoryBudget {
     private long usedBytes;
     private long sharedBytes;
     private boolean unlimited;
+    private long deadlineNanos;
 
     private Reservation() {}
 
