@@ -6,3 +6,7 @@
 Small messages are neither, so the new delay counted as a queue for ever.
 
 **Fix.** Those 5 s also run while less than a train is queued. In `DegradedPathTest`, the transfer takes 2.5 s instead of 22.3 s. A link without a rate limit does not show it.
+
+**Regression.** Idle sessions behind another sender's queue then restarted too, and took that queue for their minimum. Seed 3 of `SlowMemberTest`'s slow downlink needed 50 s instead of 47 s, with a limit of 47.5 s.
+So an unmeasured path restarts only when more than eight packets are queued, which restores the 47 s. Also skipping the restart on a path that is known to be slow, or whose minimum exceeds 1 s, gave 44 to 45 s there
+but slowed seed 1 from 37 to 41 s; neither was adopted.

@@ -131,9 +131,14 @@ final class CongestionController {
     return lossRate > HEAVY_LOSS_RATE;
   }
 
-  /** Returns whether the path's delay has risen, so that the minimum round trip is outdated. */
-  boolean hasDelayRisen(long nowMicros) {
-    return nowMicros - QUEUE_DRAIN_MICROS > unexplainedDelayMicros;
+  /**
+   * Returns whether the path's delay has risen, so that the minimum round trip is outdated. The
+   * cause may be another sender's queue, so an unmeasured path keeps its minimum until {@code
+   * queuedBytes} exceeds the window of a congested path.
+   */
+  boolean hasOutdatedRoundTrip(long queuedBytes, long nowMicros) {
+    return nowMicros - QUEUE_DRAIN_MICROS > unexplainedDelayMicros
+        && (!isMeasuring() || queuedBytes > 2 * MIN_WINDOW_BYTES);
   }
 
   double getWindowBytes() {

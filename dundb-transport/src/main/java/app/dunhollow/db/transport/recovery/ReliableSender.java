@@ -183,7 +183,7 @@ public final class ReliableSender {
   public boolean canSend(NetworkPath path, long nowMicros) {
     boolean moved = dataPath != null && !path.isSameRoute(dataPath);
     if (moved
-        || congestion.hasDelayRisen(nowMicros)
+        || congestion.hasOutdatedRoundTrip(source.countQueuedBytes(), nowMicros)
         || nowMicros - lastDataMicros
             > Math.max(RATE_LIFETIME_MICROS, RATE_LIFETIME_ROUND_TRIPS * rtt.getMinMicros())) {
       restart(nowMicros);
