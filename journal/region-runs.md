@@ -181,7 +181,14 @@ I changed two things at once, which was a mistake. The generators had turns of 2
 
 Commit 3bd760be, which also has the backoff for young sessions, with 28 generators of 8 cores on EPYC 7003. One run; an earlier attempt was wasted, because I gave it a start time in the past.
 Before the first fault the hosts lost at most 1.2 cores to steal. The generators' longest turn stayed below 1 s, so **they were not the cause**: the fleet collapsed in the same way.
-[Capacity](../docs/capacity.md#a-region) has the results. The later events ran inside that collapse, and say nothing by themselves. No replicated write of the 400,000 groups was lost.
+The later events ran inside that collapse, and say nothing by themselves. No replicated write of the 400,000 groups was lost.
+
+| Event at half of the peak | Joins | Commit p50 / p99, s | Target |
+| --- | --- | --- | --- |
+| None | 98.5-99.5% within their budget; p50 0.25-0.26 s, p99 1.1-1.4 s | 0.14 / 0.22-0.26 | 99% within their budget: **missed** |
+| 425 more joins a second, in classrooms | 93-98% within their budget | 0.14 / 0.21-4.3 | 99%: **missed** |
+| A zone drops all packets for 30 s, during those | 13-76% unfinished after 15 s | 57-92% unfinished | Join p99 2 s: **missed** |
+| The first 30 s after its return | 56-60% unfinished | 75-82% unfinished | Convergence in 10 s: **missed** |
 
 | Thousand packets a second | Generators send | Hosts receive | Hosts send | A host's cores: user; kernel and tunnel; idle |
 | --- | --- | --- | --- | --- |
@@ -220,7 +227,7 @@ After the restart, 4% of operations stayed unfinished because of the generator: 
 ### With backoff: no collapse at half of the peak
 
 Commit 1fdf3eae, on nine hosts and 48 generators on 24 machines, all EPYC 9005 with at most 0.5 cores of steal. No generator lacked descriptors. One run. The fleet recovered from every event, and no replicated write of the 400,000 groups was lost.
-The processors are faster than those of the collapse, so this run alone does not show that the backoff ended it; [the model](retry-budget.md) does, in virtual time. Times are in seconds.
+The processors are faster than those of the collapse, so this run alone does not show that the backoff ended it; [the model](congestion-collapse.md) does, in virtual time. Times are in seconds.
 
 | Event | Result |
 | --- | --- |
@@ -251,3 +258,25 @@ The kernel and the tunnel take 40% of that, and the JVMs' share is 39% network t
 After the 20 s outage 10% of the devices, and after the restart 16%, had not converged within the benchmark's limit. Between seconds 83 and 107 a host had up to 2.7 idle cores while its waiting work grew; I did not find what held its admission back.
 
 **The last question** is what the final code does at half of the peak, at the peak, and at three times the peak.
+
+### The final run
+
+Commit 2f0f72d1; [capacity](../docs/capacity.md#a-region) has its results. Since commit 1fdf3eae, late acknowledgements give a round trip, a refused TCP dial keeps its connection, and hosts repeat an unanswered append instead of loading an engine.
+Those were not timed one by one, and each run had other machines. At the zone's loss no commit stayed unfinished, against 4.5%, and a host loaded 32-53 engines a second, against up to 390. The long outage fell from 33 to 25 s.
+The refill fell from 123 to 48 MB/s. The erased host used 5.3 to 5.8 cores in both runs, and was among the faster machines only in the first, which probably explains it.
+
+| Operations that start in 10 s of | Join p50; p90; p99, s | Commit p50; p90; p99, s | A host's cores: user; kernel and tunnel; idle | Its streams served; dials refused; TCP connections accepted, per second |
+| --- | --- | --- | --- | --- |
+| No event | 0.24; 0.47; 1.2 | 0.12; 0.13; 0.18 | 0.8-1.7; 1.0-1.7; 4.5-6.0 | 670; 0; 75 |
+| The zone's loss | 0.59; 1.2; 3.3 | 0.48; 2.8; 8.0 | 2.6-3.7; 1.9-2.4; 1.7-3.1 | 2,600-4,100; 600-3,900; 670-800 |
+| The heal after 120 s | 0.67; 1.4; 2.6 | 6.7; 15; over 15 | 2.5-3.1; 2.4-2.9; 2.1-2.5 | 900-5,700; 7,800-13,500; 2,600-3,400 |
+| The peak | 0.27; 0.54; 1.5 | 0.15; 0.20; 0.35 | 2.1-3.7; 1.7-2.6; 1.6-4.1 | 1,390; 0; 170-250 |
+
+The hosts' columns cover the six hosts of the second and third zone. A commit's limit is one round trip, 0.1 s, and a small group's join needs two.
+
+**What stands in the way is the host's CPU time per dial.** A lost zone sends about 120,000 connections to six hosts, which each serve 2,000 to 3,400 streams a second above their usual load: 6 to 10 s, which is the commits' tail.
+After the long outage all 360,000 connections return, with two minutes of commits. The slower hosts then serve only about 1,200 streams a second, while they refuse 8,000 to 10,000 dials and accept 3,000 TCP connections a second, and the kernel takes
+half of their time. Only a tenth of the devices need TCP; the others try it during the silence. Two cores stay idle meanwhile, and I did not find out whether admission or the tunnel's one process leaves them unused.
+In the overload, the fleet served 410-440 of 450 joins and 8,000-22,000 of 22,500 commits a second, and almost no reconnect. [Commits are never refused](region-local-runs.md#overload), so their backlog outlasts it.
+
+The generators reported 663 devices that did not connect in time when a phase needed more of them, so the benchmark counted this run as failed. The four runs of this entry's last sections took 314 core-hours.
