@@ -9,6 +9,7 @@ All runs had a virtual machine with 32 AMD EPYC (Zen 3) cores to themselves, and
 | Warm joins, heals | a5d58fae | Six commands on 4 to 8 cores each | 0, 4-7% and at most 1%; 2-4%, 12-19% and 0 |
 | Host costs | a7750730 | Alone | At most 0.03 cores |
 | SQL, Loro, the first version | Between 7a485dab and a7750730 | Four or five commands on 6 to 8 cores each | At most 0.1% |
+| SQL with 2,000 rows, again | 460d214b | Alone on eight cores | Under 0.1% |
 | Restore | The same | Beside two cold benchmarks | 3%, 1% and 0 |
 
 The cores were 58-63% idle in the runs of joins. The emulator was late by at most 0.26 s in all per cold benchmark, and 1.1 s per warm one; in the two runs with the most steal, by up to 6.1 s.
@@ -54,10 +55,26 @@ A warm join of 20,000 rows waits for its link. This is an accounting from the me
 | A join on `worst` whose UDP is blocked after the handshake | One of 15 unfinished after 70 s, with 12% of steal; 42a1f311's slowest took 24 s | Not traced. An earlier run had one of 73 s. | Known issue |
 | A commit through nine loaded hosts | p50 9.2-9.5 ms against 4.5-5.1, at half of the CPU time | See [capacity](../docs/capacity.md). | Kept |
 | A cold join of 500 rows, against 10fc6128 | 0.96 s against 0.87 on four cores, and 2.31 against 2.19 on one; five joins each on reserved cores of a busy machine, with overlapping ranges | 6-10% more CPU time, and 3,675 loaded classes against 3,595. They are spread over accounts, attachments, compaction and the retry budget. | Kept |
-| JDBC's query of one row | 1.4 times SQLite's time against 1.0, which is 4 µs | Not traced | Kept |
 | Remote inserts into 1,000,000 rows | 52,000-54,000 a second against 55,000-75,000; plain SQLite was 12% slower in those runs too | Not traced | Kept |
 
 The README's earlier 0.53 s for a cold join came from a faster machine, on which 42a1f311 took 1.13 s. The ratio is the same.
+
+## SQL on a shared disk
+
+The first runs with 2,000 rows shared their disk with those of 1,000,000, and that flattered every commit, because the wait for fsync is the same for all targets. Alone, a one-row update takes 2.1 times SQLite's time, not 1.5,
+as in 42a1f311. That misses the target of 1.5. Version 0.1.0 had 1.55 on another machine, and the gap was not traced. JDBC's one-row query seemed to have regressed, to 1.4 from 1.0; alone it was 0.93 against 1.34.
+The manual's remote rates for 2,000 rows are still from these runs, which had no `--operations` filter:
+
+| Operation | SQLite, ms | Signed log | Java | Transaction | JDBC | HTTP | Release 3: Java; JDBC; HTTP | Target for Java |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Query of one row | 0.0106 | 1.00 | 0.91 (0.88-0.92) | 0.87 | 1.40 | 59 | 0.63; 1.04; 60 | 1.1 |
+| Query of 100 rows | 0.228 | 0.98 | 0.82 (0.66-0.97) | 0.79 | 0.97 | 4.80 | 0.53; 0.85; 3.20 | 1.1 |
+| Sums over all rows | 0.976 | 0.99 | 1.01 (0.66-1.01) | 0.97 | 0.98 | 1.61 | 0.94; 0.90; 2.22 | 1.1 |
+| Commit of one update | 0.744 | 1.22 | 1.47 (1.41-1.49) | 1.51 | 1.51 | 2.38 | 1.31; 1.35; 2.43 | 1.5 |
+| Commit of one insert | 0.951 | 1.02 | 1.08 (1.06-1.09) | 0.97 | 1.25 | 2.66 | 0.94; 1.11; 1.97 | 1.5 |
+| 400 commits by 16 writers | 423 | 1.09 | 0.23 (0.23-0.31) | 1.37 | 0.26 | 0.37 | 0.23; 0.24; 0.34 | 0.5 |
+| Commit of 10,000 inserts | 209 | 1.00 | 0.81 (0.62-0.90) | 0.87 | 0.91 | 1.10 | 0.74; 0.75; 1.12 | 2 |
+| Commit of 10,000 updates | 384 | 1.05 | 0.68 (0.63-0.71) | 0.60 | 0.81 | 0.84 | 0.84; 0.61; 0.76 | 2 |
 
 ## The slowest restores
 
