@@ -82,3 +82,5 @@ A model that wrote none of these changes read each removed or changed line of th
 | `STAGED_MERGES`, and `DeviceShardTest` with 60 members | Stricter | They only add faults and cases. |
 | The reproduction of a data migration that runs twice calls a named migration | As strict, for that call | Its steps and expected rows are the same, and it requires that the second run took place. The hand-written form still fails, as [the manual](../docs/migrations.md) says. |
 | The planted fault `gate-checks-only-founding-record` | **Did not compile**; repaired | `PlantedFaultsTest` checks only that a patch applies. The other 15 compile. With the repaired patch, one of seeds 1 to 8 failed `NO_EARLY_ACKNOWLEDGEMENT`. |
+| `CAUSAL_CLOSURE` excuses a device until the repair of a truncated log that had an unapplied item (seed 38000165) | **Wider**; accepted | The tables are in the state that was already excused before the truncation. The exemption covers every write in that time, and not only the corrupt one. |
+| `AttachmentCheck` ages the markers of a lost holder that nobody has removed by 31 days, before it requires two copies | Necessary | The manual promises the new copy only after 30 days. That requirement is new, so nothing earlier is relaxed. |
