@@ -5,6 +5,8 @@ the promises and wrote a checker from the manual alone. Only then did it read th
 Python scripts with its own SOCKS5 proxy, which use `bin/dundb`, HTTP and the command line. It is not in the
 repository; the Java tests named below keep its findings fixed.
 
+The [latest check](#repetition-with-mixed-releases-compaction-attachments-and-accounts) covers the latest code; the other sections describe earlier commits.
+
 The random faults found no lost write. **Both losses were found by reading the code for cases that the random faults
 do not include**, such as an `OutOfMemoryError`, and then provoking those on real processes.
 
@@ -123,6 +125,96 @@ they took 6-20 s. The cause was not traced. The joiners could use only UDP, one 
 donors, TCP and a rate limit, they exchanged no bytes at all.
 
 Not checked in these runs: any delay, concurrent migrations, and table rebuilds.
+
+## Repetition with mixed releases, compaction, attachments and accounts
+
+A third model listed the promises from the manual and the project's requirements, and wrote a new checker. It read the source only to explain a failure, and to choose
+cases for the newest code. The checker is again a set of Python scripts outside the repository.
+
+**Random runs.** Three hosts, a relay and seven nodes are processes, each in its own network namespace, behind a router that delays, drops and cuts IP packets. Six devices write to a
+hosted and a hostless group, three times a second each. Two pairs of them share an account. Every request and response is recorded, and the checks read only that record.
+
+| Part | Content |
+| --- | --- |
+| A write | One transaction with an idempotency key. It reads the state, inserts, updates and deletes rows, and increments a counter. Some add or delete an attachment, update 2,000 rows, or create a table that the others create too. Caches hold 300 KB. |
+| A round | A one-way delay of 5 to 900 ms, and 0 or 1% of loss. Two to four faults: SIGKILL, SIGSTOP, a restart while offline, a partition, a one-way cut, the loss of two or three hosts. One or two purges or changes of the retention period, to as little as 2 s. In 40% of the rounds, a host gets an empty or old disk. |
+| One event per round | A join on an empty disk, a restored backup or disk image, an account's restore, link, removal or new key, a named migration on two devices, or a replaced host |
+| Profile `current` | One release, optionally with SeaweedFS as a bucket that is paused |
+| Profile `mixed` | Commit 42a1f311 on two hosts, the relay and two devices, which are upgraded during the faults |
+| Profile `forced` | Commit 42a1f311 on one host and two devices, and an admin requires level 2 before their upgrade |
+
+| Promise | Check |
+| --- | --- |
+| No acknowledged write is lost | After each heal, every member has each write that was acknowledged or read on a surviving disk, or reported as `replicated`. |
+| A joiner writes only after it has synced | Its first acknowledged transaction reads all that its inviter held, or for an account all that the group held at the previous heal. Every earlier answer is the retryable `NOT_YET_SYNCED`, with a status. |
+| A synced device writes at once after a restart | It is never refused, also offline or restored, and waits at most 5 s unless it is paused. |
+| A device reads its own writes | A query follows each write, and no read has less than an earlier one. |
+| Transactions are atomic, and run once | The rows, versions and counter of each read are a function of the number of writes per disk. |
+| Members agree within 10 s of a heal | The time until each has all that any had at the heal, while the writes continue. Then the writes stop, and all tables must be equal. |
+| No table forks, and no overwritten value returns | A table that several devices created has every row. No value that a surviving write has read and replaced is present. |
+| An attachment survives with its row | A random member reads six after each heal, and a new one reads all at the end, with their hashes. Excused: one whose author's disk was lost before `replicated` and, without hosts, one that has outlived two lost disks. |
+| A purge erases, and a joiner gets no deleted value | A search of the devices' files. A purged attachment is unreadable. |
+| An account keeps the member, and excludes | One member id per person. A removed device reads no later write of its remover. A replaced key is `REJECTED`. |
+| Joins, replication, purges, level raises and host changes end | Each has a timeout of 90 to 240 s. No process exits, and no response is HTTP 500. |
+
+**Directed scenarios.** 67 scripts each make two features meet on their own processes: for example, a restore by the account key after a purge and a move to another fleet, a purge in mid-join,
+a void deletion with attachments, an old host among new ones, and SIGKILL or a full disk during a staged merge.
+
+**Each check can fail.** An edit of the record for each of the 12 checks is detected. At first one was not: the times had milliseconds, so a read that directly followed its write counted as concurrent, and
+the check of own writes skipped it. Two builds with a planted fault were also detected: a random genesis, and writes during a join.
+Two others were not, and neither changed what a client saw: a gate that opens at the admission, and a replaced key that stays registered in the groups, whose directory still refuses it. The simulator detects both.
+
+### Findings
+
+**No row was lost. Both losses of attachments came from directed scenarios.** One random run also showed attachments missing after a removal, but other disks had been lost there too.
+
+| Fault | Found by | State |
+| --- | --- | --- |
+| **Loss.** Without hosts, an account removed both holders of an attachment, and each erased the group. | A scenario | [Fixed](bugs/former-writer-erases-last-attachment.md) |
+| **Loss.** Without hosts, both holders were demoted, and `forget(false)` succeeded on each. | A scenario | Fixed, with the above |
+| After a rise of the delay from 50 to 900 ms, a commit of 130 KB took 23 to 35 s, as in commit 42a1f311. It now takes 3 s. | A heal of 15.5 s | Fixed; `LateHealTest` |
+| `erased_before` stayed null on a device that had ended a purge with a later checkpoint than the hosts. | A random run | Fixed; `CompactionTest` |
+| A drained host never reported the end of its repairs of attachments. | A random run | Fixed; `HostedAttachmentsTest` |
+| An author sent its offline backlog to several neighbors at once, and a heal took 12.5 s. | A reproduction script | [Fixed](bugs/author-sends-to-every-neighbor.md) |
+| An account was `synced` although a group had refused its removal. | A scenario | Fixed; `AccountRemovalTest` |
+| A restore never becomes `synced` if the operator has deleted a group. | A scenario | Open; `OpenAccountIssuesTest` |
+
+The checker was wrong four times, and the manual right: an admin's removal of her senior device takes effect only at its witnesses; a lost device of the previous release holds the level down;
+a lost device of the senior admin stops a hostless purge until it is removed; and without hosts, two lost disks can take an attachment. Once it took the later of two times for the loss of a disk.
+
+### Results
+
+Each of these random runs had four cores to itself for its 11 JVMs, with only the C1 compiler. Other work shared the disk; steal was not measured. A heal is counted per group.
+
+| Commit | Profile, seed | Acknowledged writes | Joins | Attachments | Purges | Safety violations | Heals over 10 s | Slowest heal |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `0da0eadd` | `current` with a bucket, 4700 | 5,261 | 6 | 514 | 8 | 0 | 0 of 12 | 1.2 s |
+| `0da0eadd` | `mixed`, 4701 | 5,552 | 10 | 175 | 4 | 0 | **1 of 14** | 11.4 s |
+| `0da0eadd` | `forced`, 4702 | 4,544 | 8 | 383 | 12 | 0 | 0 of 20 | 8.6 s |
+| `43529152` | `current`, 4703; four rounds | 2,079 | 6 | 209 | 7 | 0 | 0 of 8 | 4.3 s |
+
+**The late heal** was at 50 ms of delay, on a device that had just started from a backup and lacked 2,200 commits. It received nothing for 4 s after the heal, and then applied about 300 commits a second.
+It was not traced further, and has no test.
+
+On `0da0eadd`, 66 of the 67 scenarios passed. In the other, SeaweedFS did not start on the busy machine; it passed when it ran again.
+Commit `43529152` then changed the rate control and the memory budget. It had only the short run above, and two scenarios of the gate, which passed.
+
+Thirteen earlier runs, from `7a485dab` on and mostly on a saturated machine, had 66,748 acknowledged writes and lost none. Six ended early: two at faults above, two at a purge that exceeded its timeout at a load
+average of 300 or more, and two through the checker. Their heals took up to 23 s, and writes up to 12 s; those times say little. Only one had UDP blocked.
+A fourteenth, with the heal of 15.5 s, reached its time limit before its record was checked.
+
+**The reproduction scripts**, 199 for earlier bugs and limits, ran as a whole twice. On `7a485dab` and on `a5d58fae`, 194 passed.
+
+| Script | `7a485dab` | `a5d58fae` | Classification |
+| --- | --- | --- | --- |
+| A joiner's disk after 200,000 deletes | Fails | Fails | Known issue; `TombstoneSizeTest` |
+| An offline link after two replaced hosts | Fails | Fails | Known issue; `OfflineLinkTest` |
+| A hand-written data migration runs twice | Fails | Fails | Outdated by named migrations |
+| Writes during a snapshot's merge | Fails, 6.9 s | Passes | Fixed; 0.2 s on free cores |
+| An offline backlog goes to every member | Fails, also on free cores | Fails on saturated cores | A regression, fixed. On free cores, `0da0eadd` takes 7.4 and 6.2 s of 10. |
+| Congestion on a slow link | Passes | Fails on saturated cores | On free cores, `0da0eadd` takes 30 s of 47.5. |
+
+Not checked: power loss, push, `wss`, JDBC, Android, wrong clocks, limited bandwidth, hosts with many groups, and groups of more than seven devices.
 
 ## Faults found and fixed
 

@@ -84,3 +84,6 @@ A model that wrote none of these changes read each removed or changed line of th
 | The planted fault `gate-checks-only-founding-record` | **Did not compile**; repaired | `PlantedFaultsTest` checks only that a patch applies. The other 15 compile. With the repaired patch, one of seeds 1 to 8 failed `NO_EARLY_ACKNOWLEDGEMENT`. |
 | `CAUSAL_CLOSURE` excuses a device until the repair of a truncated log that had an unapplied item (seed 38000165) | **Wider**; accepted | The tables are in the state that was already excused before the truncation. The exemption covers every write in that time, and not only the corrupt one. |
 | `AttachmentCheck` ages the markers of a lost holder that nobody has removed by 31 days, before it requires two copies | Necessary | The manual promises the new copy only after 30 days. That requirement is new, so nothing earlier is relaxed. |
+| `MembershipWorkload` skips a device that an earlier confirmation has removed | As strict | It changes the workload, and no invariant. |
+| `SimulationTest` has 20 seeds with open failures in four expected failures, which stop at their first failing seed | **Coverage gap**, as before | A later seed of such a list is never run, so it could fail in another way unnoticed. |
+| `AttachmentCheck` also lets a device be unconfirmed whose join the founder lacked at a removal | Necessary | The manual documents that case. The workload decides it, not the status of the device, which is then confirmed and stays in the check. |
