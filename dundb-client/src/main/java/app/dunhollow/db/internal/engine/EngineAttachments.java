@@ -66,7 +66,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
   public void setCache(AttachmentCache newCache) {
     cache = newCache;
     if (newCache.hasFiles(engine.getGroupId())) {
-      activate();
+      moving = activate().getIndex().hasMoveMarker();
     }
   }
 
@@ -122,7 +122,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     if (hosting != null
         && !hosting.getHostList().getOperator().equals(fleet.getHostList().getOperator())) {
       trackReferences();
-      moving = true;
+      setMoving(true);
     }
   }
 
@@ -202,7 +202,7 @@ public final class EngineAttachments implements GroupAttachments.Owner {
   /** Call on the group's executor after each pass of the replica. */
   void updateView() {
     Replica replica = engine.getReplica();
-    if (moving && replica.getStatus().replicated() && replica.getStatus().caughtUp()) {
+    if (moving && canFinishMove(replica.getStatus())) {
       finishMove();
     }
     GroupAttachments present = attachments;
@@ -256,16 +256,26 @@ public final class EngineAttachments implements GroupAttachments.Owner {
     }
   }
 
+  /** A removed device never catches up. */
+  private static boolean canFinishMove(ReplicaStatus status) {
+    return status.state() == JoinState.REMOVED || (status.replicated() && status.caughtUp());
+  }
+
   /** The new hosts have brought the rows that this device lacked at its change of the fleet. */
   private void finishMove() {
     try {
       trackReferences();
+      setMoving(false);
     } catch (DunDbException e) {
       // The file awaits its repair, or the disk is full. The next pass tries again.
       return;
     }
-    moving = false;
     onStatusChanged.run();
+  }
+
+  private void setMoving(boolean value) {
+    getActive().getIndex().setMoveMarker(value);
+    moving = value;
   }
 
   private void trackReferences() {

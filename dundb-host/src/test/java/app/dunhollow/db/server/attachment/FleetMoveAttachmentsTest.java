@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import app.dunhollow.db.DeviceBuilder;
 import app.dunhollow.db.Group;
+import app.dunhollow.db.SyncError;
 import app.dunhollow.db.core.id.GroupId;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group moves to another fleet, while only its former hosts have an attachment. */
 @Timeout(240)
@@ -59,13 +61,7 @@ class FleetMoveAttachmentsTest {
 
   @Test
   void authorIsNotReplicatedWhileTheNewHostsLackItsEvictedAttachment() throws Exception {
-    source.joinGroup("member", founder, this::disableCache);
-    source.closeDevice("founder");
-    Group member = source.openDevice("member", this::disableCache).getGroups().get(0);
-    addPhoto(member, "a", PHOTO);
-    waitUntilReplicated(member);
-    waitUntil(() -> source.countHostCopies() == 3 && source.listContentFiles("member").isEmpty());
-    source.closeDevice("member");
+    addEvictedPhotoWhileFounderIsClosed();
     // The new hosts have room for the rows only.
     target.setQuotaBytes(500_000);
     source.openOffline("founder").changeFleet(target.createCredential());
@@ -123,6 +119,49 @@ class FleetMoveAttachmentsTest {
     waitUntilReplicated(founder);
   }
 
+  @Test
+  void restartedAdminAwaitsTheAttachmentOfARowThatItLackedAtTheMove() throws Exception {
+    addEvictedPhotoWhileFounderIsClosed();
+    target.setQuotaBytes(500_000);
+    IntStream.range(0, 3).forEach(target::stopHost);
+    source.openOffline("founder").changeFleet(target.createCredential());
+
+    Group admin = source.openDevice("founder", this::disableCache).getGroups().get(0);
+    waitUntil(() -> !admin.query("SELECT id FROM photos").rows().isEmpty());
+    IntStream.range(0, 3).forEach(target::startHost);
+    waitUntil(() -> admin.getStatus().replicated() || isAttachmentUnavailable(admin));
+    assertThat(admin.getStatus().replicated()).isFalse();
+
+    target.setQuotaBytes(5_000_000);
+    admin.changeFleet(target.createCredential());
+    waitUntilReplicated(admin);
+    assertThat(target.countHostCopies()).isGreaterThanOrEqualTo(2);
+    // The move has ended, so the next start needs no catch-up.
+    waitUntilReplicated(source.openOffline("founder"));
+  }
+
+  @Test
+  @ExpectedToFail("The admin tracks only the rows that it has when it catches up with new hosts")
+  void adminAwaitsTheAttachmentOfARowThatOnlyUnreachableFormerHostsHave() throws Exception {
+    addEvictedPhotoWhileFounderIsClosed();
+    IntStream.range(0, 3).forEach(source::stopHost);
+    Group admin = source.openDevice("founder", this::disableCache).getGroups().get(0);
+
+    admin.changeFleet(target.createCredential());
+
+    assertThat(admin.awaitReplicated(LocalFleet.TIMEOUT).replicated()).isFalse();
+  }
+
+  private void addEvictedPhotoWhileFounderIsClosed() throws Exception {
+    source.joinGroup("member", founder, this::disableCache);
+    source.closeDevice("founder");
+    Group member = source.openDevice("member", this::disableCache).getGroups().get(0);
+    addPhoto(member, "a", PHOTO);
+    waitUntilReplicated(member);
+    waitUntil(() -> source.countHostCopies() == 3 && source.listContentFiles("member").isEmpty());
+    source.closeDevice("member");
+  }
+
   private String addEvictedPhotoOfAMember() throws Exception {
     Group member = source.joinGroup("member", founder, this::disableCache);
     String reference = addPhoto(member, "a", PHOTO);
@@ -138,10 +177,12 @@ class FleetMoveAttachmentsTest {
   }
 
   private static void assertAwaitsAttachment(Group group) throws InterruptedException {
-    waitUntil(
-        () ->
-            group.getStatus().lastError() != null
-                && group.getStatus().lastError().code().equals("ATTACHMENT_UNAVAILABLE"));
+    waitUntil(() -> isAttachmentUnavailable(group));
     assertThat(group.getStatus().replicated()).isFalse();
+  }
+
+  private static boolean isAttachmentUnavailable(Group group) {
+    SyncError error = group.getStatus().lastError();
+    return error != null && error.code().equals("ATTACHMENT_UNAVAILABLE");
   }
 }

@@ -23,6 +23,7 @@ public final class AttachmentIndex {
   static final String TEMPORARY_PREFIX = "new-";
 
   private static final String PARTIAL = "part";
+  private static final String MOVE_MARKER = "moving";
   private static final Pattern NAME =
       Pattern.compile(
           "([0-7][0-9a-f]{47}|80{7}[0-9a-f]{40})(?:\\.(" + AttachmentEntry.MARKER + "))?");
@@ -116,6 +117,21 @@ public final class AttachmentIndex {
 
   void deleteMarker(AttachmentId id, String marker) {
     updateMarkers(id, entry -> entry.withMarkers(markers -> markers.remove(marker)));
+  }
+
+  /** Returns whether the directory has the marker of an unfinished move to another fleet. */
+  public boolean hasMoveMarker() {
+    return directory.listNames().contains(MOVE_MARKER);
+  }
+
+  /** Durably creates or deletes the file that {@link #hasMoveMarker} finds. */
+  public void setMoveMarker(boolean present) {
+    if (present) {
+      directory.openFile(MOVE_MARKER).close();
+    } else {
+      directory.deleteFile(MOVE_MARKER);
+    }
+    directory.syncNames();
   }
 
   public void syncNames() {
