@@ -13,6 +13,7 @@ Each ran once, with the test classes of its area. "Fixes" means that the row's m
 | A late attestation | Hosts write empty attestations | [Built](bugs/replicated-before-attestation.md). A host of 42a1f311 writes none, so the timeout remains for it. |
 | Memory clones | End the session at a step of the wall clock | [Built](bugs/memory-clones-share-counter-total.md). Until its clock is stepped, nothing in a copy shows that it is one. A snapshot merge cannot use the commits that it lacks to add the displaced increments: after a fork, `SnapshotCoverage` also counts those before the fork (found by reading). |
 | Equal assigned keys | [A slot per device](assigned-keys.md#a-slot-per-device) | Built. Two devices that do not know each other's admission cannot agree on a slot. The earlier `key_slot_per_device` gave them the same one. |
+| An attachment of a row that the admin lacks at a fleet move | [Track all rows at the catch-up](bugs/attachment-lost-in-a-fleet-move.md) | Built. It misses a row that arrives later. Waiting for the former hosts was not built: a move away from a dead fleet would never end. |
 | A removed copy keeps the original's key | `removal_of_copy_removes_old_key` | The copy derives no new key. But the original is removed too, and three other tests fail. So does the marked one, in which the only admin removes her own copy. A removal [through the account](../docs/accounts.md#removing-a-device) is not affected. |
 
 Giving the losing row a new key was not built: two devices also insert one key on purpose, when they copy it from another table, and would get a duplicate.
