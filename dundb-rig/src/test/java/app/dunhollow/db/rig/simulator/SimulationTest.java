@@ -108,6 +108,13 @@ class SimulationTest {
   }
 
   @Test
+  @ExpectedToFail("A device that shares its key with a clone stays unreplicated; not diagnosed")
+  void clonedDeviceBecomesReplicated() {
+    assertThat(runCommand("--first-seed", "91005807", "--seeds", "1"))
+        .contains("1 seeds, 0 failed");
+  }
+
+  @Test
   @ExpectedToFail("A synced device joins again after a clone has left; not diagnosed")
   void syncedDeviceDoesNotJoinAgainAfterItsCloneLeaves() {
     assertThat(
