@@ -360,3 +360,15 @@ Seed 10428 fails `TIMELY_CONVERGENCE` on commit ffe5a412: a partial heal with on
 that had never stored the group. Over TCP each needs a connection, a proof and a catch-up, 6.7 s for the first and 4.2 s more for the second. That is more than delay and transfer alone.
 Seed 39201200 had a heal of 13.9 s on commit 350da6ba, with UDP blocked. Its author and its receiver both reconnect over TCP, and exchange a hash before their tips, so a large commit reaches the first host
 after 8.2 s. Neither seed is fixed.
+
+## Seeds with all features of this release
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| 7a485dab | 3,000 from 90,000,000 | Late heals 90001386, 90001951 and 90002193 |
+| 1fdf3eae | 3,000 from 91,000,000 | Late heals 91001606 and 91002219; 91000907 was an error of the check |
+| c1febef4 | 2,000 from 91,003,000 | Late heals 91003273, 91003866 and 91004528. In 91003667, 91004181 and 91004282 an attachment lacked its second copy; they pass after later fixes, but were not traced. |
+| 2f0f72d1 | 1,500 from 91,005,000 | Late heal 91005235; in 91005807 a cloned device stays unreplicated |
+| This release, before its last fix of fleet moves | 2,000 from 92,000,000 | Late heals 92000624, 92000813, 92001640, 92001908 and 92001925, of at most 15 s, and 92001780, of 30 s. None was traced. |
+
+Late heals were 0.1% of the first 9,500 seeds and 0.3% of the last 2,000, so the latest changes to dials and rate control may have added some.
